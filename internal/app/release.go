@@ -31,6 +31,10 @@ type Release struct {
 	Path []string `cbor:"81,keyasint,omitempty" json:"path,omitempty" level:"5"`
 	// ImageEnv is the environment of the image or the build, which Env overrides.
 	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
+	// Persist and Scratch are folders of the release, by their paths in the sandbox, that the app may write to.
+	// The former are on its volume, and the latter in its /tmp.
+	Persist []string `cbor:"90,keyasint,omitempty" json:"persist,omitempty" level:"5"`
+	Scratch []string `cbor:"91,keyasint,omitempty" json:"scratch,omitempty" level:"5"`
 
 	// Static, unless empty, makes the bundle a site that the proxy serves. The app then has no server.
 	Static string `cbor:"82,keyasint,omitempty" json:"static,omitempty" level:"5"`

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"tidewell/internal/build/plan"
-	"tidewell/internal/host/sandbox"
 	"tidewell/internal/store/statefile"
 )
 
@@ -104,8 +103,8 @@ func (w *workspace) finish(p plan.Plan) (err error) {
 			err = cmp.Or(err, w.root.RemoveAll(folder))
 		}
 	}
-	for _, folder := range p.Scratch {
-		err = cmp.Or(err, w.root.RemoveAll(folder), w.root.MkdirAll(path.Dir(folder), 0o755), w.root.Symlink(sandbox.TempDir, folder))
+	for _, folder := range p.Writable {
+		err = cmp.Or(err, w.root.MkdirAll(folder, 0o755))
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/trap"
+	"tidewell/internal/host/furnish"
 	"tidewell/internal/host/link"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
@@ -31,7 +32,8 @@ type program struct {
 	appDir    string   // the node's folder that is at /app, if any
 	imageRoot string
 	seedsTmp  bool
-	pool      string // see sandbox.Tenant
+	folders   furnish.Job // without its UID
+	pool      string      // see sandbox.Tenant
 	version   int
 	durable   bool // of a cache
 	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
@@ -39,7 +41,7 @@ type program struct {
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
-	p := program{Service: s, source: source, volume: app.Web, version: release.Version}
+	p := program{Service: s, source: source, volume: app.Web, version: release.Version, folders: foldersOf(release, bundleDir, s.Dir)}
 	if release.OwnRoot {
 		p.imageRoot, p.seedsTmp = bundleDir, release.SeedsTmp
 	} else {
@@ -129,6 +131,9 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	in.processes[proc] = struct{}{}
 	err = context.Cause(in.ctx)
 	in.mu.Unlock()
+	if err == nil {
+		err = proc.showScratch()
+	}
 	if err != nil {
 		proc.close()
 		return nil, err
@@ -150,9 +155,12 @@ func (p *process) attachVolume(ctx context.Context) error {
 	return p.cell.Attach(dir, sandbox.DataDir, true)
 }
 
-// attachVolumeForStart is attachVolume for a new program, which could not bind where an earlier one has left a socket.
+// attachVolumeForStart is attachVolume for a new program. It needs its folders, and could not bind where an earlier one has left a socket.
 func (p *process) attachVolumeForStart(ctx context.Context) error {
-	if err := p.attachVolume(ctx); err != nil || p.volume != app.Web || p.in.spec.RemoveDeadSockets == nil {
+	if err := p.attachVolume(ctx); err != nil || p.volume != app.Web {
+		return err
+	}
+	if err := p.furnishFolders(ctx); err != nil || p.in.spec.RemoveDeadSockets == nil {
 		return err
 	}
 	return p.in.spec.RemoveDeadSockets()

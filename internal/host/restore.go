@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,7 +125,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})
 			},
 			BeforeOpen: func(path string) error {
-				if path != sandbox.DataDir && !strings.HasPrefix(path, sandbox.DataDir+"/") {
+				if !app.Within(path, sandbox.DataDir) && !app.Within(path, program.folders.Persist...) {
 					return nil
 				}
 				volumeFailed.Store(r.attached() != nil)
@@ -179,7 +178,7 @@ func (r *rebuild) claimSandbox(ctx context.Context, in *Instance, program progra
 		if program.volume == "" {
 			return nil
 		}
-		return r.trace.time("volume", func() error { return r.proc.attachVolume(ctx) })
+		return r.trace.time("volume", func() error { return r.proc.attachVolumeForWake(ctx) })
 	})
 	return r.proc.cell.Init, nil
 }

@@ -82,4 +82,17 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	reply := c.Get(c.Nodes[1], app, "/")
 	require.Equal(t, "image", reply.Wake())
 	require.Contains(t, reply.Body, "prepared")
+
+	stored, err := mutate.Config(withLayer(t, first, map[string]string{"data/site/page": "seeded", "var/lib/site/page": "stored"}),
+		v1.Config{Entrypoint: []string{"/opt/bin/serve"}, WorkingDir: "/data/site", Volumes: map[string]struct{}{"/data": {}, "/var/lib/site": {}, "/run/site": {}}})
+	require.NoError(t, err)
+	require.NoError(t, tarball.WriteToFile(saved, tag, stored))
+	c.Tidewell("deploy", app, "--image", saved)
+	c.Sleep(app)
+	reply = c.Get(c.Nodes[2], app, "/")
+	require.Equal(t, "image", reply.Wake())
+	require.Contains(t, reply.Body, "seeded")
+	kept, err := exec.Command("tar", "-xOf", filepath.Join(backUp(t, c, app), "data.tar"), "./.persisted/var/lib/site/page").Output()
+	require.NoError(t, err)
+	require.Equal(t, "stored", string(kept))
 }

@@ -35,8 +35,8 @@ type Plan struct {
 	Inputs    string   `json:"inputs,omitempty"`
 	// Caches are folders that last from one build to the next, and are in no release.
 	Caches []string `json:"caches,omitempty"`
-	// Scratch are folders that the app writes to as it runs. In the release they are links to /tmp.
-	Scratch []string `json:"scratch,omitempty"`
+	// Writable are folders that the release must have, whatever the steps remove.
+	Writable []string `json:"writable,omitempty"`
 	// Publish, if given, makes the release of one folder alone: the first of these, which may be patterns, with an index.html.
 	Publish []string `json:"publish,omitempty"`
 }
@@ -80,7 +80,7 @@ const maxItems = 32
 
 // Check reports what no node could carry out.
 func (p Plan) Check() error {
-	folders := slices.Concat(p.Installed, p.Caches, p.Scratch, p.Publish)
+	folders := slices.Concat(p.Installed, p.Caches, p.Writable, p.Publish)
 	if len(p.Steps) > maxItems || len(folders) > maxItems || len(p.Runtimes) > len(RuntimeNames) {
 		return fmt.Errorf("a build has up to %d steps, as many folders, and one runtime of each kind", maxItems)
 	}

@@ -91,7 +91,7 @@ func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[strin
 
 func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (err error) {
 	st := info.Sys().(*syscall.Stat_t)
-	if int(st.Uid) != c.tree.UID {
+	if int(st.Uid) != c.tree.UID || info.IsDir() && c.isMountedElsewhere(full, st.Dev) {
 		return nil // the sandbox put it there, and will again
 	}
 	entry := tempEntry{Path: []byte(full), Mode: st.Mode, ModifiedNanos: info.ModTime().UnixNano()}
@@ -121,6 +121,16 @@ func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (e
 	}
 	c.state.Temp = append(c.state.Temp, entry)
 	return c.budget.spend(entryOverheadBytes + len(full))
+}
+
+// isMountedElsewhere reports whether the sandbox shows a folder of /tmp at a second path too.
+func (c *capturer) isMountedElsewhere(folder string, dev uint64) bool {
+	for _, m := range c.mounts {
+		if proc.Device(m) == dev && "/tmp"+m.Root == folder {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *capturer) readTempFile(dir *os.Root, full string, info fs.FileInfo) (content, error) {

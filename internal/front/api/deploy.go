@@ -185,6 +185,9 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		}
 		next.Borrows = a.Bundles.Borrows(next.Bundle)
 	}
+	if err := a.settleFolders(&next, current, change, out); err != nil {
+		return next, err
+	}
 	return next, a.replicate(ctx, call.id, next.Bundle, kept, replicas)
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -38,14 +39,26 @@ func (g *Gateway) answerQueries() {
 			if g.opts.Gate(g.ctx) != nil {
 				return
 			}
-			for _, server := range g.nameServers() {
-				if answer, err := g.ask(server, query); err == nil {
-					_, _ = g.resolver.WriteToUDPAddrPort(answer, from)
-					return
-				}
+			if answer := g.resolve(query); answer != nil {
+				_, _ = g.resolver.WriteToUDPAddrPort(answer, from)
 			}
 		})
 	}
+}
+
+// resolve goes on to the next server where the C library would, since the app knows only of this one.
+func (g *Gateway) resolve(query []byte) (last []byte) {
+	const codeAt, serverFailure, notImplemented, refused = 3, 2, 4, 5
+	for _, server := range g.nameServers() {
+		answer, err := g.ask(server, query)
+		if err != nil {
+			continue
+		}
+		if last = answer; len(answer) <= codeAt || !slices.Contains([]byte{serverFailure, notImplemented, refused}, answer[codeAt]&0xf) {
+			break
+		}
+	}
+	return last
 }
 
 func (g *Gateway) ask(server netip.AddrPort, query []byte) ([]byte, error) {

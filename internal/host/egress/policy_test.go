@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"testing"
@@ -42,4 +43,23 @@ func TestParseNameServers(t *testing.T) {
 	got := parseNameServers("# nameserver 192.0.2.9\nsearch example.test\nnameserver 192.0.2.1\r\nnameserver  2001:db8::1\nnameserver\n")
 	require.Equal(t, []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:53"), netip.MustParseAddrPort("[2001:db8::1]:53")}, got)
 	require.Len(t, parseNameServers(""), 1)
+}
+
+func TestAServerThatFailsIsPassedOver(t *testing.T) {
+	const serverFailure, noSuchName, refused = 2, 3, 5
+	for want, codes := range map[byte][]uint16{0: {serverFailure, refused, 0}, noSuchName: {noSuchName, 0}, refused: {serverFailure, refused}} {
+		g := &Gateway{ctx: t.Context()}
+		for _, code := range codes { // a server's port is its answer
+			g.opts.NameServers = append(g.opts.NameServers, netip.AddrPortFrom(netip.IPv6Loopback(), code))
+		}
+		g.opts.Dial = func(_ context.Context, _, address string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				_, _ = far.Read(make([]byte, 1))
+				_, _ = far.Write([]byte{0, 0, 0x80, 0x80 | byte(netip.MustParseAddrPort(address).Port())})
+			}()
+			return near, nil
+		}
+		require.Equal(t, 0x80|want, g.resolve([]byte{0})[3])
+	}
 }

@@ -3,7 +3,10 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,8 +57,37 @@ func nameUser(passwd, group *os.File, t Tenant) error {
 	if t.HomeIsData {
 		home = DataDir
 	}
-	_, passwdErr := fmt.Fprintf(passwd, "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n%s:x:%d:%[2]d::%s:/bin/sh\n", t.User, t.UID, home)
-	_, groupErr := fmt.Fprintf(group, "root:x:0:\nnogroup:x:65534:\n%s:x:%d:\n", t.User, t.UID)
+	_, passwdErr := passwd.WriteString(withAccounts(t.ImageRoot, "passwd", "root:x:0:0::/:/bin/false", "nobody:x:65534:65534::/:/bin/false", fmt.Sprintf("%s:x:%d:%[2]d::%s:/bin/sh", t.User, t.UID, home)))
+	_, groupErr := group.WriteString(withAccounts(t.ImageRoot, "group", "root:x:0:", "nogroup:x:65534:", fmt.Sprintf("%s:x:%d:", t.User, t.UID)))
 	times := []unix.Timeval{{Sec: ownFileTime.Unix()}, {Sec: ownFileTime.Unix()}}
 	return errors.Join(passwdErr, groupErr, unix.Futimes(int(passwd.Fd()), times), unix.Futimes(int(group.Fd()), times))
+}
+
+// withAccounts returns passwd or group: the sandbox's lines, and those of an image. A name's first line counts, and the tenant's is the last of own.
+func withAccounts(imageRoot, name string, own ...string) string {
+	const maxBytes = 1 << 20
+	if imageRoot != "" {
+		if file, err := openInImage(imageRoot, etcDir+"/"+name); err == nil {
+			defer file.Close()
+			text, _ := io.ReadAll(io.LimitReader(file, maxBytes))
+			lines := slices.Concat(own[len(own)-1:], strings.Split(string(text), "\n"), own)
+			seen := map[string]bool{"": true}
+			own = slices.DeleteFunc(lines, func(line string) bool {
+				account, _, _ := strings.Cut(line, ":")
+				defer func() { seen[account] = true }()
+				return seen[account]
+			})
+		}
+	}
+	return strings.Join(own, "\n") + "\n"
+}
+
+// openInImage follows links as the image's programs would. An image has no devices or pipes.
+func openInImage(imageRoot, path string) (*os.File, error) {
+	root, err := openHandle(imageRoot, unix.O_PATH)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	return openIn(root, path, unix.O_RDONLY)
 }

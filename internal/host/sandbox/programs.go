@@ -22,7 +22,7 @@ func (c *Cell) LookPath(name, workDir string, searchPath []string) (string, erro
 	if strings.Contains(name, "/") {
 		return absolute(name), nil
 	}
-	root, err := c.openRoot()
+	root, err := c.OpenRoot()
 	if err != nil {
 		return "", err
 	}
@@ -40,7 +40,7 @@ func (c *Cell) LookPath(name, workDir string, searchPath []string) (string, erro
 // Interpreter returns the words of a program's #! line, or none if it is no script. Like LookPath, it must come before DataDir.
 func (c *Cell) Interpreter(path string) ([]string, error) {
 	const maxLineBytes = 256 // as in Linux
-	root, err := c.openRoot()
+	root, err := c.OpenRoot()
 	if err != nil {
 		return nil, err
 	}
@@ -63,13 +63,14 @@ func (c *Cell) Interpreter(path string) ([]string, error) {
 	return nil, err
 }
 
-func (c *Cell) openRoot() (*os.File, error) {
+// OpenRoot returns a handle to the cell's root folder.
+func (c *Cell) OpenRoot() (*os.File, error) {
 	return openHandle(fmt.Sprintf("/proc/%d/root", c.Init.PID()), unix.O_PATH)
 }
 
-// findProgram returns a handle that cannot be read.
-func findProgram(root *os.File, path string) (*os.File, error) {
-	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS}
+// openIn opens a path as a process with that root would.
+func openIn(root *os.File, path string, flags uint64) (*os.File, error) {
+	how := unix.OpenHow{Flags: flags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS}
 	fd, err := unix.Openat2(int(root.Fd()), path, &how)
 	for tries := 0; err == unix.EAGAIN && tries < 100; tries++ { // a mount anywhere raced a ".."
 		fd, err = unix.Openat2(int(root.Fd()), path, &how)
@@ -77,10 +78,19 @@ func findProgram(root *os.File, path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// findProgram returns a handle that cannot be read.
+func findProgram(root *os.File, path string) (*os.File, error) {
+	program, err := openIn(root, path, unix.O_PATH)
+	if err != nil {
+		return nil, err
+	}
 	var info unix.Stat_t
-	if unix.Fstat(fd, &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFREG || info.Mode&0o111 == 0 {
-		_ = unix.Close(fd)
+	if unix.Fstat(int(program.Fd()), &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFREG || info.Mode&0o111 == 0 {
+		_ = program.Close()
 		return nil, unix.EACCES
 	}
-	return os.NewFile(uintptr(fd), path), nil
+	return program, nil
 }

@@ -7,17 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
 )
 
 // Where a tenant finds its files.
 const (
-	AppDir  = "/app"
-	DataDir = "/data"
-	TempDir = "/tmp"
+	AppDir  = app.CodeDir
+	DataDir = app.DataDir
+	TempDir = app.TempDir
 )
 
 const (
@@ -305,6 +306,5 @@ func realPaths(paths []string) []string {
 
 // within reports whether path is one of dirs or lies beneath one.
 func within(path string, dirs ...string) bool {
-	path = filepath.Clean(path)
-	return slices.ContainsFunc(dirs, func(dir string) bool { return path == dir || strings.HasPrefix(path, dir+"/") })
+	return app.Within(filepath.Clean(path), dirs...)
 }

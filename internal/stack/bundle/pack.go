@@ -2,11 +2,15 @@ package bundle
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"path"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -14,8 +18,9 @@ import (
 
 // Pack writes dir as a compressed archive, without the paths that match the
 // .gitignore-style patterns in exclude. Links are stored, never followed. The
-// same files with the same times always give the same bytes.
-func Pack(w io.Writer, dir string, exclude []string) error {
+// same files with the same times always give the same bytes. Any of folders that
+// would be missing is added, empty.
+func Pack(w io.Writer, dir string, exclude []string, folders ...string) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return fmt.Errorf("pack folder: %w", err)
@@ -23,9 +28,20 @@ func Pack(w io.Writer, dir string, exclude []string) error {
 	defer root.Close()
 	bytesLeft := int64(MaxUnpackedBytes)
 	return Write(w, func(archive *tar.Writer) error {
-		return walk(root, exclude, func(name string, entry fs.DirEntry) error {
+		missing := map[string]bool{}
+		for _, folder := range folders {
+			for ; folder != "."; folder = path.Dir(folder) {
+				missing[folder] = true
+			}
+		}
+		err := walk(root, exclude, func(name string, entry fs.DirEntry) error {
+			delete(missing, name)
 			return packEntry(archive, root, name, name, entry, &bytesLeft)
 		})
+		for _, name := range slices.Sorted(maps.Keys(missing)) {
+			err = cmp.Or(err, archive.WriteHeader(&tar.Header{Name: name, Typeflag: tar.TypeDir, Mode: 0o755, ModTime: time.Unix(0, 0)}))
+		}
+		return err
 	})
 }
 

@@ -20,16 +20,24 @@ import (
 	"tidewell/internal/user/detect"
 )
 
-// detectApp says what it has found. It asks for the app's current release only where that matters.
+// currentRelease returns the zero release for an app that is new.
+func currentRelease(ctx context.Context, api *client.Client, name string) (app.Release, error) {
+	releases, err := api.Releases(ctx, name)
+	if refusal, _ := errors.AsType[*client.Error](err); len(releases) > 0 {
+		return releases[len(releases)-1], nil
+	} else if refusal != nil && refusal.Status == http.StatusNotFound {
+		err = nil
+	}
+	return app.Release{}, err
+}
+
+// detectApp says what it has found.
 func detectApp(ctx context.Context, api *client.Client, name, folder string, p project) (found detect.App, current app.Release, err error) {
 	given := detect.Given{Web: p.commands.Web, Build: p.config.Build, Runtime: p.config.Runtime, Static: p.config.Static, Dockerfile: p.config.Dockerfile}
-	if found, err = detect.Folder(folder, given); err == nil && len(found.Plan.Runtimes) > 0 {
-		releases, err := api.Releases(ctx, name)
-		if refusal, _ := errors.AsType[*client.Error](err); err != nil && (refusal == nil || refusal.Status != http.StatusNotFound) {
-			return found, current, err
-		} else if len(releases) > 0 {
-			current = releases[len(releases)-1]
-		}
+	if found, err = detect.Folder(folder, given); err != nil {
+		return found, current, err
+	} else if current, err = currentRelease(ctx, api, name); err != nil {
+		return found, current, err
 	}
 	if given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""; given.RanAsItIs {
 		found, err = detect.Folder(folder, given)
@@ -65,7 +73,16 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 	}
 	change.Code = code
 	addSecret(found, current, change)
-	if code.Bundle, err = api.UploadFolder(ctx, v.Folder, slices.Concat(found.Exclude, p.config.Exclude), showProgress()); err != nil {
+	if found.Static == "" {
+		folders := writable{find: inFolder(v.Folder), persist: found.Persist, scratch: found.Scratch}
+		if err := folders.choose(p, current, change); err != nil {
+			return err
+		}
+		found.Plan.Writable = folders.inBundle()
+	} else if len(p.persist.named)+len(p.scratch.named) > 0 {
+		return errors.New("a static site has no program to write to a folder: leave out persist and scratch")
+	}
+	if code.Bundle, err = api.UploadFolder(ctx, v.Folder, slices.Concat(found.Exclude, p.config.Exclude), showProgress(), found.Plan.Writable...); err != nil {
 		return err
 	}
 	if len(found.Plan.Steps) == 0 && p.config.Build != "" {
@@ -110,6 +127,5 @@ func (v *deployVerb) sendDockerfile(ctx context.Context, api *client.Client, p p
 			return fmt.Errorf("%s %s: %w; the app was not changed", engines[at], args[0], err)
 		}
 	}
-	change.Code, err = uploadImage(ctx, api, archive, p)
-	return err
+	return v.sendImage(ctx, api, archive, p, change)
 }

@@ -56,7 +56,7 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	if v.Image != "" {
 		change.Note = "deploy " + v.Image
-		change.Code, err = uploadImage(ctx, api, v.Image, project)
+		err = v.sendImage(ctx, api, v.Image, project, &change)
 	} else {
 		change.Note = strings.TrimSpace("deploy " + commitOf(ctx, v.Folder))
 		err = v.sendFolder(ctx, api, project, &change)
@@ -109,29 +109,46 @@ func checkScript(folder, command string) error {
 	return nil
 }
 
-func uploadImage(ctx context.Context, api *client.Client, source string, p project) (*client.Code, error) {
+// sendImage uploads an image, and puts the result in change.
+func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source string, p project, change *client.Change) error {
 	if p.config.Build != "" {
-		return nil, errors.New("a build command is for folders, not for --image: put its steps in the image")
+		return errors.New("a build command is for folders, not for --image: put its steps in the image")
 	}
 	if err := oci.CheckHide(p.config.Hide); err != nil {
-		return nil, err
+		return err
 	}
 	image, err := oci.Open(ctx, source)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	defer image.Close()
 	code := &client.Code{Web: image.Argv, OwnRoot: true, WorkDir: image.WorkDir, Env: image.Env, Workers: p.workers()}
 	if p.commands.Web != "" {
 		code.Web, code.Migrate = client.Shell(p.commands.Web), client.Shell(p.commands.Release)
 	}
 	if len(code.Web) == 0 {
-		return nil, fmt.Errorf("image %s has no CMD or ENTRYPOINT: add one, or name a folder with a Procfile", source)
+		return fmt.Errorf("image %s has no CMD or ENTRYPOINT: add one, or name a folder with a Procfile", source)
 	}
 	fmt.Fprintln(os.Stderr, "Reading image", source)
 	image.Hide = p.config.Hide
+	if err := image.Flatten(); err != nil {
+		return err
+	}
+	current, err := currentRelease(ctx, api, v.App.Name)
+	if err != nil {
+		return err
+	}
+	folders := writable{find: image.Folder, ownRoot: true}
+	folders.persist, folders.scratch = image.Volumes(os.Stderr)
+	if err := folders.choose(p, current, change); err != nil {
+		return err
+	}
+	if image.Writable = folders.chosen; image.UseOwnHome() {
+		fmt.Fprintf(os.Stderr, "HOME is %s, where the image has files. Give --persist %[1]s if the app writes there, or -e HOME=/data.\n", image.Env["HOME"])
+	}
 	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
-	code.SeedsTmp = image.SeedsTmp
-	return code, err
+	code.SeedsTmp, change.Code = image.SeedsTmp, code
+	return err
 }
 
 // release applies a change and reports it. Every verb that makes a release ends here.

@@ -26,6 +26,8 @@ type project struct {
 	commands procfile.Procfile
 	config   procfile.Config
 	assigned map[string]string // by -e
+
+	persist, scratch folderList
 }
 
 // readProject reads the files of folder, if one is given. Flags win over files, and
@@ -57,7 +59,7 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 	}
 	maps.Copy(config.Env, file.Env)
 	maps.Copy(config.Env, dotenv)
-	return project{commands: commands, config: config, assigned: assigned}, nil
+	return project{commands: commands, config: config, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
 }
 
 func readOptional[T any](folder, name string, parse func([]byte) (T, error)) (parsed T, err error) {

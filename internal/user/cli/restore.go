@@ -2,11 +2,8 @@ package cli
 
 import (
 	"archive/tar"
-	"bufio"
 	"bytes"
 	"cmp"
-	"compress/bzip2"
-	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,12 +12,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/klauspost/compress/zstd"
-	"github.com/pierrec/lz4/v4"
-	"github.com/ulikunitz/xz"
-
 	"tidewell/internal/app"
 	"tidewell/internal/user/client"
+	"tidewell/internal/user/compressed"
 )
 
 type restoreVerb struct {
@@ -70,7 +64,7 @@ func (s *backupSource) close() {
 
 func (s *backupSource) open(path string) (io.Reader, error) {
 	if path == "-" {
-		return decompress(os.Stdin)
+		return compressed.Read(os.Stdin)
 	}
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		return s.openDump(path)
@@ -109,7 +103,7 @@ func (s *backupSource) openDump(path string) (io.Reader, error) {
 		return nil, err
 	}
 	s.opened = append(s.opened, file)
-	return decompress(file)
+	return compressed.Read(file)
 }
 
 // openData insists on the zeros that end an archive: tar takes one that is cut between two files for whole.
@@ -140,33 +134,4 @@ func (s *backupSource) packDump(dir string) io.Reader {
 		w.CloseWithError(errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close()))
 	}()
 	return packed
-}
-
-// decompress removes every layer of compression, which it knows by its first bytes.
-func decompress(r io.Reader) (_ io.Reader, err error) {
-	buffered := bufio.NewReaderSize(r, 256<<10)
-	head, err := buffered.Peek(4)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	switch starts := func(magic string) bool { return bytes.HasPrefix(head, []byte(magic)) }; {
-	case starts("\x1f\x8b"):
-		r, err = gzip.NewReader(buffered)
-	case starts("\x28\xb5\x2f\xfd"):
-		r, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
-	case starts("\xfd7zX"):
-		r, err = xz.NewReader(buffered)
-	case starts("\x04\x22\x4d\x18"):
-		r = lz4.NewReader(buffered)
-	case starts("BZh"):
-		r = bzip2.NewReader(buffered)
-	case starts("PK\x03\x04"):
-		err = errors.New("it is a zip archive: unpack it first")
-	default:
-		return buffered, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return decompress(r)
 }

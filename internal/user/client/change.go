@@ -41,6 +41,9 @@ type Change struct {
 	HealthPath  *string         `json:"health_path,omitempty"`
 	Overlap     *bool           `json:"overlap,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
+	// Persist and Scratch name writable folders by their paths in the sandbox. The release's files must have a folder at each.
+	Persist *[]string `json:"persist,omitempty"`
+	Scratch *[]string `json:"scratch,omitempty"`
 	// Redis is app.RedisAuto, app.RedisDurable or app.RedisVolatile.
 	Redis *string `json:"redis,omitempty"`
 
@@ -194,7 +197,7 @@ func checkSchedules(schedules []app.Schedule) error {
 		if strings.HasPrefix(s.Cron, "@every") {
 			return fmt.Errorf("bad cron schedule %q: write fixed times, such as '*/5 * * * *'", s.Cron)
 		}
-		parsed, err := cron.ParseStandard(s.Cron)
+		parsed, err := cron.ParseStandard(withSundayAsZero(s.Cron))
 		if err != nil {
 			return fmt.Errorf("bad cron schedule %q: %w; write minute, hour, day, month and weekday, or @hourly", s.Cron, err)
 		}
@@ -231,11 +234,17 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	if r.Redis = given(c.Redis, r.Redis); r.Redis == app.RedisAuto {
 		r.Redis = ""
 	}
-	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), given(c.Schedules, r.Schedules)
+	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), slices.Clone(given(c.Schedules, r.Schedules))
+	for i, s := range r.Schedules {
+		r.Schedules[i].Cron = withSundayAsZero(s.Cron)
+	}
 	if r.Static != "" && len(r.Schedules) > 0 {
 		return r, errors.New("a static site has no server for a schedule to call: give --cron none")
 	}
-	return r, nil
+	if r.Persist, r.Scratch = given(c.Persist, r.Persist), given(c.Scratch, r.Scratch); r.Static != "" {
+		r.Persist, r.Scratch = nil, nil
+	}
+	return r, r.CheckFolders()
 }
 
 func given[T any](value *T, otherwise T) T {

@@ -103,9 +103,9 @@ func (c *Client) Releases(ctx context.Context, name string) ([]app.Release, erro
 // Progress is told how many bytes of the total have been sent.
 type Progress func(sentBytes, totalBytes int64)
 
-// UploadFolder packs dir and uploads it. Progress may be nil.
-func (c *Client) UploadFolder(ctx context.Context, dir string, exclude []string, progress Progress) (digest string, err error) {
-	return c.Upload(ctx, func(w io.Writer) error { return bundle.Pack(w, dir, exclude) }, progress)
+// UploadFolder packs dir as bundle.Pack does, and uploads it. Progress may be nil.
+func (c *Client) UploadFolder(ctx context.Context, dir string, exclude []string, progress Progress, folders ...string) (digest string, err error) {
+	return c.Upload(ctx, func(w io.Writer) error { return bundle.Pack(w, dir, exclude, folders...) }, progress)
 }
 
 // Upload stores the archive that pack writes on the node, unless it has it already.

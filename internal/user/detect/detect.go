@@ -52,6 +52,8 @@ type App struct {
 	// Secret is a variable that needs a random value, unless the app has it or one of SecretUnless.
 	Secret       string
 	SecretUnless []string
+	// Persist and Scratch are the folders that its framework writes to.
+	Persist, Scratch []string
 
 	// Static is app.StaticPages or app.StaticApp for a site.
 	Static string

@@ -166,7 +166,7 @@ func planNode(f *folder, given Given) App {
 	}
 	if p.uses("next") {
 		found.Exclude = append(found.Exclude, "/.next")
-		found.Plan.Caches, found.Plan.Scratch = append(found.Plan.Caches, ".next/cache"), []string{".next/cache"}
+		found.Plan.Caches, found.Scratch = append(found.Plan.Caches, ".next/cache"), []string{".next/cache"}
 	}
 	if given.Web == "" {
 		startNode(f, p, &found, m.name, usesPnP)

@@ -118,6 +118,9 @@ func startPython(f *folder, found *App, given Given) {
 		if module := cmp.Or(find(`WSGI_APPLICATION\s*=\s*["']([\w.]+)\.application`, settings), moduleOf(dir, f.glob(path.Join(dir, "*/wsgi.py")))); module != "" {
 			serve("Django", "gunicorn", gunicornFlags+"--chdir "+quoted(dir)+" "+quoted(module))
 		}
+		if media := find(`(?m)^MEDIA_ROOT\s*=\s*(?:BASE_DIR\s*/|os\.path\.join\(BASE_DIR,)\s*["'](\w[\w/-]*)["']\)?\s*$`, settings); media != "" {
+			found.Persist = []string{path.Join(dir, media)}
+		}
 		run := "python " + quoted(manage[0])
 		if matches(`(?m)^\s*STATIC_ROOT\s*=`, settings) {
 			found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: run + " collectstatic --noinput"})

@@ -71,7 +71,8 @@ func planRails(found *App, has func(gems string) bool) {
 	found.Env = merged(found.Env, map[string]string{"RAILS_ENV": "production", "RAILS_LOG_TO_STDOUT": "1", "RAILS_SERVE_STATIC_FILES": "1"})
 	found.Secret, found.SecretUnless = "SECRET_KEY_BASE", []string{"RAILS_MASTER_KEY"}
 	found.Exclude = append(found.Exclude, "/tmp/*", "/log/*")
-	found.Plan.Caches, found.Plan.Scratch = []string{"tmp/cache/assets"}, []string{"tmp/cache", "tmp/pids", "tmp/sockets", "log"}
+	found.Plan.Caches = []string{"tmp/cache"} // which so stays out of the release
+	found.Persist, found.Scratch = []string{"storage"}, []string{"tmp", "log"}
 	if has("sprockets-rails|propshaft|webpacker|shakapacker|vite_rails") {
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: "bundle exec rake assets:precompile"})
 	}

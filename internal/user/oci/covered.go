@@ -29,8 +29,8 @@ func (i *Image) hasAnyIn(files *tree, name string) bool {
 }
 
 func (i *Image) checkData(files *tree) error {
-	if i.hasAnyIn(files, "/data") {
-		return withRemedy(errors.New("the image has files in /data, where the app has its volume"), "/data")
+	if i.hasAnyIn(files, "/data") && !slices.Contains(i.Writable, "/data") {
+		return errors.New("the image has files in /data, where the app has its volume: have them copied there by --persist /data, or do without them by --hide /data")
 	}
 	return nil
 }

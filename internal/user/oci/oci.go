@@ -18,7 +18,6 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/partial"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
-	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
 	"tidewell/internal/stack/bundle"
 )
@@ -34,20 +33,29 @@ type Image struct {
 	WorkDir string
 	// Hide lists the folders whose files the app does without. Pack refuses any others that it would not see.
 	Hide []string
+	// Writable lists folders, as Folder has returned them, that Pack is to make.
+	Writable []string
 	// SeedsTmp says, after Pack, that the app needs a copy of the image's /tmp.
 	SeedsTmp bool
 
 	layers v1.Image
+	config v1.Config
+	files  *tree // nil until Flatten
+	opened []io.Closer
 }
 
-// Open opens a `docker save` archive if source is a file, and otherwise an image in
-// a registry, with the credentials of `docker login`.
-func Open(ctx context.Context, source string) (*Image, error) {
-	layers, err := locate(ctx, source)
-	if err != nil {
+// Open opens an archive if source is a file, and otherwise an image in a registry, with the credentials of `docker login`.
+func Open(ctx context.Context, source string) (_ *Image, err error) {
+	image := &Image{Env: map[string]string{}}
+	defer func() {
+		if err != nil {
+			image.Close()
+		}
+	}()
+	if image.layers, err = image.locate(ctx, source); err != nil {
 		return nil, fmt.Errorf("open image %s: %w", source, err)
 	}
-	file, err := layers.ConfigFile()
+	file, err := image.layers.ConfigFile()
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration of image %s: %w", source, err)
 	}
@@ -55,7 +63,7 @@ func Open(ctx context.Context, source string) (*Image, error) {
 		return nil, fmt.Errorf("image %s is for %s: build it with --platform %s", source, found, platform)
 	}
 	config := file.Config
-	image := &Image{Argv: slices.Concat(config.Entrypoint, config.Cmd), Env: map[string]string{}, WorkDir: cmp.Or(config.WorkingDir, "/"), layers: layers}
+	image.Argv, image.WorkDir, image.config = slices.Concat(config.Entrypoint, config.Cmd), cmp.Or(config.WorkingDir, "/"), config
 	for _, variable := range config.Env {
 		key, value, _ := strings.Cut(variable, "=")
 		image.Env[key] = value
@@ -63,10 +71,10 @@ func Open(ctx context.Context, source string) (*Image, error) {
 	return image, nil
 }
 
-func locate(ctx context.Context, source string) (v1.Image, error) {
+func (i *Image) locate(ctx context.Context, source string) (v1.Image, error) {
 	// A mistyped file name must not be looked up in a public registry.
-	if info, err := os.Stat(source); err == nil && !info.IsDir() || strings.HasSuffix(source, ".tar") {
-		return openFile(source)
+	if info, err := os.Stat(source); err == nil && !info.IsDir() || archiveName.MatchString(source) {
+		return i.openArchive(source)
 	}
 	ref, err := name.ParseReference(source)
 	if err != nil {
@@ -75,28 +83,30 @@ func locate(ctx context.Context, source string) (v1.Image, error) {
 	return remote.Image(ref, remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithAuthFromKeychain(authn.DefaultKeychain))
 }
 
-// digestInName finds the digest that `docker save` names a configuration by.
-var digestInName = regexp.MustCompile(`[0-9a-f]{64}`)
+var archiveName = regexp.MustCompile(`\.(tar(\.(gz|zst|xz|bz2))?|tgz)$`)
 
-func openFile(file string) (v1.Image, error) {
-	open := func() (io.ReadCloser, error) { return os.Open(file) }
-	image, err := tarball.Image(open, nil)
-	if err != nil {
-		return nil, err
+// Close frees the image's files.
+func (i *Image) Close() {
+	for _, file := range i.opened {
+		_ = file.Close()
 	}
-	manifest, err := tarball.LoadManifest(open)
-	if err != nil {
-		return nil, err
-	}
-	config, err := image.ConfigName()
-	if named := digestInName.FindString(manifest[0].Config); err == nil && named != "" && named != config.Hex {
-		err = errDamaged
-	}
-	return image, err
 }
 
-// Pack writes the image's flattened layers as a bundle archive.
-func (i *Image) Pack(w io.Writer) error {
+// newSpool returns a file that is gone however this process ends.
+func (i *Image) newSpool() (*os.File, error) {
+	spool, err := os.CreateTemp("", "tidewell-image")
+	if err != nil {
+		return nil, err
+	}
+	i.opened = append(i.opened, spool)
+	return spool, os.Remove(spool.Name())
+}
+
+// Flatten reads the layers, unless that is done.
+func (i *Image) Flatten() error {
+	if i.files != nil {
+		return nil
+	}
 	layers, err := i.layers.Layers()
 	if err != nil {
 		return fmt.Errorf("list the image's layers: %w", err)
@@ -105,12 +115,8 @@ func (i *Image) Pack(w io.Writer) error {
 	if err != nil || len(diffIDs) != len(layers) {
 		return fmt.Errorf("list the image's layers: %w", cmp.Or(err, errDamaged))
 	}
-	spool, err := os.CreateTemp("", "tidewell-image")
+	spool, err := i.newSpool()
 	if err != nil {
-		return fmt.Errorf("unpack the image: %w", err)
-	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
 		return fmt.Errorf("unpack the image: %w", err)
 	}
 	files := newTree(spool)
@@ -119,14 +125,29 @@ func (i *Image) Pack(w io.Writer) error {
 			return fmt.Errorf("unpack layer %d of the image: %w", number+1, err)
 		}
 	}
+	files.unlink("etc")
+	files.unlink("run")
+	i.files = files
+	return nil
+}
+
+// Pack writes the image's flattened layers as a bundle archive.
+func (i *Image) Pack(w io.Writer) error {
+	if err := i.Flatten(); err != nil {
+		return err
+	}
+	files := i.files
 	if err := i.checkData(files); err != nil {
 		return err
+	}
+	for _, folder := range i.Writable {
+		if _, err := files.folder(folder, true); err != nil {
+			return fmt.Errorf("make %s: %w", folder, err)
+		}
 	}
 	if _, err := files.folder(path.Join("/", i.WorkDir), true); err != nil { // runtimes make it, so a builder need not
 		return fmt.Errorf("make the image's WORKDIR: %w", err)
 	}
-	files.unlink("etc")
-	files.unlink("run")
 	if err := i.checkTmp(files); err != nil {
 		return err
 	}

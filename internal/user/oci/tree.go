@@ -161,17 +161,23 @@ func (t *tree) lookUp(name string) (parent, f *file) {
 
 // folder finds a folder as a process inside the image would, through symbolic links, and may make it.
 func (t *tree) folder(dir string, create bool) (*file, error) {
-	trail, ahead := []*file{t.root}, strings.Split(dir, "/")
+	found, _, err := t.follow(dir, create)
+	return found, err
+}
+
+// follow is folder, and also returns the path that has no link in it.
+func (t *tree) follow(dir string, create bool) (*file, string, error) {
+	trail, names, ahead := []*file{t.root}, []string{"/"}, strings.Split(dir, "/")
 	for hops := 0; len(ahead) > 0; {
 		here, name := trail[len(trail)-1], ahead[0]
-		ahead = ahead[1:]
+		ahead, names = ahead[1:], append(names[:len(trail)], name)
 		switch next := here.children[name]; {
 		case name == "" || name == ".":
 		case name == "..":
 			trail = trail[:max(len(trail)-1, 1)]
 		case next == nil && create:
 			if t.implied++; len(trail) > bundle.MaxPathDepth || t.implied > bundle.MaxEntries {
-				return nil, fmt.Errorf("it leads over %d folders deep, or the image has over %d", bundle.MaxPathDepth, bundle.MaxEntries)
+				return nil, "", fmt.Errorf("it leads over %d folders deep, or the image has over %d", bundle.MaxPathDepth, bundle.MaxEntries)
 			}
 			here.children[name] = impliedFolder()
 			trail = append(trail, here.children[name])
@@ -183,10 +189,10 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 			}
 			ahead = append(strings.Split(next.header.Linkname, "/"), ahead...)
 		default:
-			return nil, fmt.Errorf("%.200q is not a folder", name)
+			return nil, "", fmt.Errorf("%.200q is not a folder", name)
 		}
 	}
-	return trail[len(trail)-1], nil
+	return trail[len(trail)-1], path.Join(names[:len(trail)]...), nil
 }
 
 // unlink turns a top folder that is a link into a folder of links, as a sandbox mounts on it and follows no link of a tenant's.

@@ -22,6 +22,8 @@ type Config struct {
 	HealthPath *string           `toml:"health_path" placeholder:"PATH" help:"Path that the platform answers while the app sleeps."`
 	Overlap    *bool             `toml:"overlap" help:"Let a new version boot beside the old one even though /data has files, which both can then change."`
 	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
+	Persist    []string          `toml:"persist" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, and keep its files on the volume. Repeat for more; 'none' removes the others."`
+	Scratch    []string          `toml:"scratch" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, whose files last until its next boot. Repeat for more; 'none' removes the others."`
 	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
 	Runtime    string            `toml:"runtime" placeholder:"NAME[@VERSION]" help:"Build as node, python, ruby or go, whatever is detected; 'none' deploys the folder as it is."`
 	Static     string            `toml:"static" placeholder:"FOLDER" help:"Serve this folder, after any build, as a static site."`
@@ -41,7 +43,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, redis, health_path, overlap, cron, build, runtime, static, dockerfile, exclude, hide or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, redis, health_path, overlap, cron, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {

@@ -1,4 +1,4 @@
-package cli
+package compressed
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 
 func TestCompressedDumpsAreReadWholeOrNotAtAll(t *testing.T) {
 	read := func(packed []byte) (string, error) {
-		r, err := decompress(bytes.NewReader(packed))
+		r, err := Read(bytes.NewReader(packed))
 		if err != nil {
 			return "", err
 		}

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/user/client"
+)
+
+// settleFolders makes sure that each writable folder can be mounted, and says which files the app will no longer see.
+// A rollback keeps what is persisted now, wherever the earlier release has that folder.
+func (a *API) settleFolders(next *app.Release, current app.Release, change client.Change, out io.Writer) error {
+	if len(next.Persist)+len(next.Scratch)+len(current.Persist) == 0 {
+		return nil
+	}
+	files, err := a.Bundles.OpenFiles(next.Bundle)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	for _, folder := range slices.Concat(next.Persist, next.Scratch) {
+		if !hasFolder(files, app.InBundle(folder, next.OwnRoot)) {
+			return failure(http.StatusBadRequest, "%s is to be writable, but the release has a file, a link or nothing there: add the folder, or take it out of persist and scratch", folder)
+		}
+	}
+	for _, folder := range current.Persist {
+		if folder == app.DataDir || app.Within(folder, next.Persist...) {
+			continue
+		}
+		wider := *next
+		inside := func(other string) bool { return app.Within(other, folder) }
+		wider.Persist = append(slices.DeleteFunc(slices.Clone(next.Persist), inside), folder)
+		wider.Scratch = slices.DeleteFunc(slices.Clone(next.Scratch), inside)
+		if change.Rollback != 0 && next.Static == "" && wider.CheckFolders() == nil && hasFolder(files, app.InBundle(folder, next.OwnRoot)) {
+			*next = wider
+		} else {
+			fmt.Fprintf(out, "%s is no longer persisted. Its files stay in %s, and a deploy with --persist %[1]s shows them again.\n", folder, app.PersistedAt(folder))
+		}
+	}
+	return nil
+}
+
+// hasFolder reports whether a folder is reached without any link.
+func hasFolder(files *os.Root, name string) bool {
+	info, err := files.Lstat(name)
+	return name == "." || err == nil && info.IsDir() && hasFolder(files, path.Dir(name))
+}

@@ -1,0 +1,109 @@
+// Package furnish gives an app's writable folders the files that its release has at their paths.
+//
+// It works in a process of its own, as the tenant: a node must not wait for a volume that it serves,
+// nor follow a tenant's links as root. So main must call reexec.Init.
+package furnish
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+
+	"github.com/moby/sys/reexec"
+
+	"tidewell/internal/app"
+)
+
+const helperName = "tidewell-furnish"
+
+func init() { reexec.Register(helperName, runHelper) }
+
+// Job is the work for one start of a program. The folders are paths in its sandbox.
+type Job struct {
+	UID int
+	// Files is the node's folder with the release, and Bundle its digest.
+	Files, Bundle    string
+	OwnRoot          bool
+	Persist, Scratch []string
+	// WorkDir, unless empty, is a folder below /data or /tmp to make.
+	WorkDir string
+}
+
+// Run does the job in the sandbox whose root is given. It tells notices what of the release the app will not see.
+func (j Job) Run(ctx context.Context, sandboxRoot *os.File, notices io.Writer) error {
+	input, _ := json.Marshal(j) // of plain values
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, reexec.Self())
+	cmd.Args = []string{helperName}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(input), notices, &complaint, []*os.File{sandboxRoot}
+	if err := cmd.Run(); err != nil {
+		return fmt.Errorf("fill the app's writable folders: %s", cmp.Or(strings.TrimSpace(complaint.String()), err.Error()))
+	}
+	return nil
+}
+
+func runHelper() {
+	var job Job
+	err := json.NewDecoder(os.Stdin).Decode(&job)
+	if err == nil {
+		err = job.doAsTenant("/proc/self/fd/3")
+	}
+	if err != nil {
+		fmt.Fprint(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func (j Job) doAsTenant(sandboxRoot string) error {
+	files, filesErr := os.OpenRoot(j.Files)
+	data, dataErr := os.OpenRoot(sandboxRoot + app.DataDir)
+	temp, tempErr := os.OpenRoot(sandboxRoot + app.TempDir)
+	if err := cmp.Or(filesErr, dataErr, tempErr, syscall.Setgroups(nil), syscall.Setgid(j.UID), syscall.Setuid(j.UID)); err != nil {
+		return err
+	}
+	syscall.Umask(0o022)
+	return j.do(files, data, temp, os.Stdout)
+}
+
+func (j Job) do(files, data, temp *os.Root, notices io.Writer) (err error) {
+	if len(j.Persist) > 0 {
+		err = j.merge(files, data, notices)
+	}
+	for _, folder := range j.Scratch {
+		err = errors.Join(err, j.fillScratch(files, temp, folder))
+	}
+	if name, found := strings.CutPrefix(j.WorkDir, app.DataDir+"/"); found {
+		err = errors.Join(err, data.MkdirAll(name, 0o755))
+	} else if name, found := strings.CutPrefix(j.WorkDir, app.TempDir+"/"); found {
+		err = errors.Join(err, temp.MkdirAll(name, 0o755))
+	}
+	return err
+}
+
+// maxScratchBytes leaves room in what a sleep saves of /tmp.
+const maxScratchBytes = 64 << 20
+
+func (j Job) fillScratch(files, temp *os.Root, folder string) error {
+	var total int64
+	from, to := app.InBundle(folder, j.OwnRoot), strings.TrimPrefix(app.ScratchDir, app.TempDir+"/")+folder
+	return eachFolder(files, from, "", func(below string, entries []os.FileInfo) error {
+		err := temp.MkdirAll(to+below, 0o755)
+		for _, info := range entries {
+			if total += max(info.Size(), 4096); total > maxScratchBytes {
+				return fmt.Errorf("the release has over %d MiB in %s, which each boot would copy to memory: exclude those files, or persist the folder", maxScratchBytes>>20, folder)
+			}
+			name := below + "/" + info.Name()
+			err = cmp.Or(err, copyFile(temp, to+name, files, from+name, info))
+		}
+		return err
+	})
+}

@@ -1,0 +1,84 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/furnish"
+	"tidewell/internal/host/sandbox"
+)
+
+func foldersOf(release app.Release, bundleDir, workDir string) furnish.Job {
+	job := furnish.Job{Files: bundleDir, Bundle: release.Bundle, OwnRoot: release.OwnRoot, Persist: release.Persist, Scratch: release.Scratch}
+	if app.Within(path.Dir(workDir), app.DataDir, app.TempDir) {
+		job.WorkDir = workDir
+	}
+	return job
+}
+
+// showScratch mounts empty folders, for a boot or a wake to fill. The ones above them are root's, so that the app cannot move them.
+func (p *process) showScratch() error {
+	if len(p.folders.Scratch) == 0 {
+		return nil
+	}
+	temp, err := p.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer temp.Close()
+	sources := map[string]string{}
+	for _, folder := range p.folders.Scratch {
+		sources[folder] = app.ScratchDir + folder
+		name := strings.TrimPrefix(sources[folder], sandbox.TempDir+"/")
+		err = cmp.Or(err, temp.MkdirAll(name, 0o755), temp.Chown(name, p.in.uid, p.in.uid))
+		for ; name != "."; name = path.Dir(name) {
+			err = cmp.Or(err, temp.Chmod(name, 0o755)) // whatever the node's umask
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return p.cell.Bind(sources)
+}
+
+func (p *process) showPersisted() error {
+	sources := map[string]string{}
+	for _, folder := range p.folders.Persist {
+		if folder != app.DataDir {
+			sources[folder] = app.PersistedAt(folder)
+		}
+	}
+	return p.cell.Bind(sources)
+}
+
+// attachVolumeForWake finds the persisted folders as the sleep has left them.
+func (p *process) attachVolumeForWake(ctx context.Context) error {
+	if err := p.attachVolume(ctx); err != nil {
+		return err
+	}
+	if err := p.showPersisted(); err != nil {
+		return &restoreError{err} // the app has removed one, which a boot makes again
+	}
+	return nil
+}
+
+// furnishFolders readies the writable folders for a new program.
+func (p *process) furnishFolders(ctx context.Context) error {
+	job := p.folders
+	if len(job.Persist)+len(job.Scratch) == 0 && job.WorkDir == "" {
+		return nil
+	}
+	root, err := p.cell.OpenRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	job.UID = p.in.uid
+	if err := job.Run(ctx, root, p.output.File); err != nil {
+		return err
+	}
+	return p.showPersisted()
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/user/client"
+)
+
+// noFolders in a list drops all folders but the list's.
+const noFolders = "none"
+
+// folderList is what the user has said of persist or scratch.
+type folderList struct {
+	named []string
+	// keeps and detects say whether the current release's folders count too, and the detected ones.
+	keeps, detects bool
+}
+
+// listFolders has flags only add, so that none hides a folder by mistake.
+func listFolders(file, flags []string) folderList {
+	if slices.Contains(flags, noFolders) {
+		file = nil
+	}
+	all := slices.Concat(file, flags)
+	detects := !slices.Contains(all, noFolders)
+	return folderList{slices.DeleteFunc(all, func(name string) bool { return name == noFolders }), detects && file == nil, detects}
+}
+
+// writable chooses the folders that a release may write to.
+type writable struct {
+	// find returns the path in the sandbox of a folder that is there, or can be made.
+	find    func(name string) (string, error)
+	ownRoot bool
+	// persist and scratch are the detected folders.
+	persist, scratch []string
+	chosen           []string
+}
+
+// choose takes the folders that the user names, then the current release's, and then the detected ones that fit beside those.
+func (w *writable) choose(p project, current app.Release, change *client.Change) error {
+	next := app.Release{OwnRoot: w.ownRoot}
+	kinds := []struct {
+		chosen, other *[]string
+		folderList
+		kept, detected []string
+		meaning        string
+	}{
+		{&next.Persist, &next.Scratch, p.persist, current.Persist, w.persist, "Writable and persisted"},
+		{&next.Scratch, &next.Persist, p.scratch, current.Scratch, w.scratch, "Writable until the next boot"},
+	}
+	for _, kind := range kinds {
+		for _, name := range kind.named {
+			if err := w.add(kind.chosen, *kind.other, name); err != nil {
+				return err
+			}
+		}
+	}
+	for _, kind := range kinds {
+		var offered []string
+		if kind.keeps {
+			offered = kind.kept
+		}
+		if kind.detects {
+			offered = slices.Concat(offered, kind.detected)
+		}
+		for _, name := range offered {
+			if len(next.Persist)+len(next.Scratch) < app.MaxFolders {
+				_ = w.add(kind.chosen, *kind.other, name) // it stays as the release has it, and the node names any that was persisted
+			}
+		}
+		if slices.Sort(*kind.chosen); len(*kind.chosen) > 0 {
+			fmt.Fprintf(os.Stderr, "%s: %s\n", kind.meaning, strings.Join(*kind.chosen, ", "))
+		}
+	}
+	if w.chosen = slices.Concat(next.Persist, next.Scratch); len(w.chosen)+len(current.Persist)+len(current.Scratch) > 0 { // earlier nodes refuse the fields
+		change.Persist, change.Scratch = new(append([]string{}, next.Persist...)), new(append([]string{}, next.Scratch...))
+	}
+	return next.CheckFolders()
+}
+
+// add keeps only the outer of two folders that are nested.
+func (w *writable) add(list *[]string, otherKind []string, name string) error {
+	folder, err := w.find(name)
+	if err == nil {
+		err = app.CheckFolder(folder, w.ownRoot)
+	}
+	if err == nil && app.Overlaps(folder, otherKind) {
+		err = fmt.Errorf("%s would be both persisted and scratch: name folders that lie side by side", folder)
+	}
+	if err == nil && !app.Within(folder, *list...) {
+		*list = append(slices.DeleteFunc(*list, func(other string) bool { return app.Within(other, folder) }), folder)
+	}
+	return err
+}
+
+func (w *writable) inBundle() (names []string) {
+	for _, folder := range w.chosen {
+		names = append(names, app.InBundle(folder, w.ownRoot))
+	}
+	return names
+}
+
+// inFolder returns a writable.find for an app's folder.
+func inFolder(dir string) func(string) (string, error) {
+	return func(name string) (string, error) {
+		folder := path.Clean(strings.ReplaceAll(name, `\`, "/"))
+		if !path.IsAbs(folder) {
+			folder = path.Join(app.CodeDir, folder)
+		}
+		for step := folder; strings.HasPrefix(step, app.CodeDir+"/"); step = path.Dir(step) {
+			if info, err := os.Lstat(filepath.Join(dir, app.InBundle(step, false))); err == nil && !info.IsDir() {
+				return "", fmt.Errorf("%s is a file or a link, and only a folder can be made writable: name the folder that holds the app's files", app.InBundle(step, false))
+			}
+		}
+		return folder, nil
+	}
+}

@@ -1,0 +1,19 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestSundayIsAlsoTheSeventhDay(t *testing.T) {
+	for days, want := range map[string]string{"7": "0", "6,7": "6,0", "5-7": "5,6,0", "FRI-Sun": "5,6,0", "1-7/3": "1,4,0", "2-7/2": "2,4,6", "*/7": "*/7", "sun-tue": "sun-tue"} {
+		change := Change{Schedules: &[]app.Schedule{{Cron: "7 7 * 7 " + days, Path: "/"}}}
+		require.NoError(t, change.Check())
+		release, err := change.Apply(app.Release{Bundle: "files"})
+		require.NoError(t, err)
+		require.Equal(t, "7 7 * 7 "+want, release.Schedules[0].Cron)
+	}
+}

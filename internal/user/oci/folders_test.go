@@ -1,0 +1,44 @@
+package oci
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVolumesBecomeWritableFolders(t *testing.T) {
+	image := imageOf(t, "run/ var/run->../run srv/app/main=code data/seed=rows mnt/disk/ store->/mnt/disk")
+	image.WorkDir = "/srv/app"
+	image.config.Volumes = map[string]struct{}{"/data/db": {}, "/srv": {}, "/store/": {}, "/var/run/php": {}}
+	require.NoError(t, image.Flatten())
+	persist, scratch := image.Volumes(io.Discard)
+	require.Equal(t, []string{"/data", "/store"}, persist)
+	require.Equal(t, []string{"/var/run/php"}, scratch)
+	for name, want := range map[string]string{"/store": "/mnt/disk", "/var/run/php": "/run/php", "a/b/": "/srv/app/a/b", "/store/../x": "/x"} {
+		found, err := image.Folder(name)
+		require.NoError(t, err)
+		require.Equal(t, want, found)
+	}
+	_, err := image.Folder("main")
+	require.ErrorContains(t, err, "only a folder")
+	require.ErrorContains(t, image.Pack(io.Discard), "--persist /data")
+	image.Writable = persist
+	require.NoError(t, image.Pack(io.Discard))
+}
+
+func TestAHomeCountsOnlyIfSomethingIsInstalledThere(t *testing.T) {
+	const accounts = "root/.bashrc=x root/.npm/log=x home/web/app/main=x "
+	for _, c := range []struct{ user, files, want string }{
+		{"", "etc/passwd=root:x:0:0::/root:/bin/sh", ""},
+		{"", "etc/passwd=root:x:0:0::/root:/bin/sh root/.local/lib/a.py=x", "/root"},
+		{"web:staff", "etc/passwd=web:x:7:7::/home/web:/bin/sh root/.local/a=x", ""},
+		{"7", "etc/passwd=web:x:7:7::/home/web:/bin/sh home/web/.gem/a=x", "/home/web"},
+	} {
+		image := imageOf(t, accounts+c.files)
+		image.Env, image.config.User = map[string]string{}, c.user
+		require.NoError(t, image.Flatten())
+		require.Equal(t, c.want != "", image.UseOwnHome())
+		require.Equal(t, c.want, image.Env["HOME"])
+	}
+}

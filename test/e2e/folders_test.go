@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	_ "embed"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/test/harness"
+)
+
+//go:embed testdata/folders.py
+var foldersSource string
+
+func TestWritableFolders(t *testing.T) {
+	runTogether(t, map[string]scenario{
+		"lasting":  persistedFilesLast,
+		"changing": noChangeOfTheListLosesAFile,
+	})
+}
+
+type folderVisit struct {
+	Rows, Lines int
+	Files       map[string]string
+	Cached      string
+}
+
+func persistedFilesLast(t *testing.T, c *harness.Cluster, name string) {
+	folder := harness.Folder(t, map[string]string{
+		"Procfile": "web: /usr/bin/python3 app.py", "app.py": foldersSource, "tidewell.toml": "persist = [\"uploads/\"]\r\nscratch = [\"var/cache\"]\r\n",
+		"uploads/logo": "first", "uploads/db/.keep": "", "var/cache/seed": "warm",
+	})
+	want := folderVisit{Files: map[string]string{"logo": "first"}, Cached: "warm"}
+	visit := func(lines int) string {
+		t.Helper()
+		var got folderVisit
+		reply := c.GetPatiently(c.Live(), name, "/visit")
+		reply.JSON(t, &got)
+		want.Rows, want.Lines = want.Rows+1, lines
+		require.Equal(t, want, got)
+		return reply.Wake()
+	}
+	c.Deploy(name, folder)
+	visit(1)
+	c.Sleep(name)
+	require.Equal(t, "image", visit(2))
+	c.Tidewell("move", name, c.Others(c.Owner(name))[0].Name)
+	visit(3)
+
+	inData(c, name, "printf mine >/app/uploads/photo; ! touch /app/other")
+	harness.WriteFiles(t, folder, map[string]string{"uploads/photo": "shipped", "var/cache/seed": "newer"})
+	require.Contains(t, deployOutput(t, c, name, folder), "/app/uploads/photo")
+	want.Files["photo"], want.Cached = "mine", "newer"
+	visit(1)
+	require.Equal(t, "shipped", inData(c, name, "cat .persisted/.from-release/app/uploads/photo"))
+
+	backup, backedUp := backUp(t, c, name), want.Rows
+	c.Tidewell("rollback", name)
+	want.Cached = "warm"
+	visit(1)
+	inData(c, name, "rm /app/uploads/photo")
+	c.Tidewell("restore", name, backup, "--yes")
+	want.Rows = backedUp
+	visit(1)
+}
+
+func deployOutput(t *testing.T, c *harness.Cluster, args ...string) string {
+	t.Helper()
+	output, err := c.Command(append([]string{"deploy"}, args...)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func noChangeOfTheListLosesAFile(t *testing.T, c *harness.Cluster, name string) {
+	folder := siteFolder(t, map[string]string{"media/.keep": ""})
+	c.Deploy(name, folder)
+	require.Contains(t, c.Refused("deploy", name, folder, "--persist", "site.js"), "only a folder")
+	c.Deploy(name, folder, "--persist", "media/a b")
+	inData(c, name, "printf kept >'/app/media/a b/file'")
+	const read = "cat '/app/media/a b/file'"
+	c.Deploy(name, folder, "--persist", "other")
+	require.Equal(t, "kept", inData(c, name, read))
+	c.Deploy(name, folder, "--persist", "media")
+	c.Tidewell("rollback", name, "v1")
+	require.Equal(t, "kept", inData(c, name, read))
+
+	require.Contains(t, deployOutput(t, c, name, folder, "--persist", "none"), "stay in /data/.persisted/app/media")
+	require.Equal(t, "kept", inData(c, name, "cat '.persisted/app/media/a b/file'; test ! -e '/app/media/a b'"))
+	c.Deploy(name, folder, "--persist", "media")
+	require.Equal(t, "kept", inData(c, name, read))
+
+	inData(c, name, "mv .persisted/app/media moved")
+	c.Sleep(name)
+	require.Equal(t, "cold", c.GetPatiently(c.Live(), name, "/").Wake())
+}
