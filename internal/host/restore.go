@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/sandbox"
@@ -39,8 +40,9 @@ func (e *restoreError) Unwrap() error { return e.error }
 
 // rebuild makes a part's processes from its image, and leaves them stopped.
 type rebuild struct {
-	cancel context.CancelFunc
-	trace  trace
+	cancel      context.CancelFunc
+	trace       trace
+	wholeWithin time.Duration
 	// taken is set by whoever will resume or discard it.
 	taken atomic.Bool
 	gone  chan struct{} // closed once it is discarded
@@ -53,9 +55,9 @@ type rebuild struct {
 }
 
 // beginRebuild starts a rebuild of the part's image. The caller holds mu.
-func (in *Instance) beginRebuild(name app.Part, sealed SealedPart) *rebuild {
+func (in *Instance) beginRebuild(name app.Part, sealed SealedPart, wholeWithin time.Duration) *rebuild {
 	ctx, cancel := context.WithCancel(in.ctx)
-	r := &rebuild{cancel: cancel, gone: make(chan struct{}), done: make(chan struct{})}
+	r := &rebuild{cancel: cancel, gone: make(chan struct{}), done: make(chan struct{}), wholeWithin: wholeWithin}
 	program := in.program(name, sealed.Port)
 	in.spawn(func() {
 		defer close(r.done)
@@ -66,7 +68,7 @@ func (in *Instance) beginRebuild(name app.Part, sealed SealedPart) *rebuild {
 
 // rebuildAhead rebuilds a part that nothing has asked for yet. The caller holds mu.
 func (in *Instance) rebuildAhead(name app.Part, p *part) {
-	r := in.beginRebuild(name, p.sealed)
+	r := in.beginRebuild(name, p.sealed, wholeWithin(name))
 	p.ahead = r
 	in.spawn(func() {
 		select {
@@ -112,6 +114,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			External:     externals{r, name},
 			Keeping:      keeping,
 			Eager:        in.host.opts.EagerRestore,
+			WholeWithin:  r.wholeWithin,
 			LoadShared:   name != app.DB, // PostgreSQL makes none of the calls that are refused on its buffers
 			MemoryBytes:  program.Limits.MemoryBytes,
 			Allow:        func(extraBytes int64) error { return r.proc.cell.Allow(extraBytes) },
@@ -155,6 +158,18 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 		err = fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	}
 	return &restoreError{err}
+}
+
+// wholeWithin is how long a wake may take to load a part whole. Nobody knows what an app's request will touch,
+// but a query or a key is a few dozen pages. See journal/design/whole-restores.md.
+func wholeWithin(name app.Part) time.Duration {
+	switch {
+	case failpoint.Paged():
+		return 0
+	case name == app.Web:
+		return 100 * time.Millisecond
+	}
+	return 15 * time.Millisecond
 }
 
 func (in *Instance) appVolume(p program) fdstate.Volume {
@@ -220,28 +235,39 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 		r = nil
 	}
 	if r == nil {
-		s.in.mu.Lock()
-		r = s.in.beginRebuild(s.name, s.sealed)
-		s.in.mu.Unlock()
+		r = s.beginRebuild(wholeWithin(s.name))
 	}
 	err := s.resume(ctx, r, spent, called)
+	if errors.Is(err, pager.ErrNotWhole) {
+		s.in.host.opts.Logger.Warn("image is damaged, and is paged", "stack", s.in.spec.ID, "part", s.name, "error", err)
+		r.discard()
+		r = s.beginRebuild(0)
+		err = s.resume(ctx, r, spent, called)
+	}
+	var lost error
+	if err == nil {
+		lost = s.awaitCalled(ctx, r, called)
+	}
 	s.trace.add(r.trace.list()...)
 	if err != nil {
 		r.discard()
 		return nil, err
 	}
 	s.note = ""
-	for _, name := range called {
-		// A request would meet a dead connection in the app's pool. It has run so that it can put its work away.
-		if s.in.Parts()[name].Origin == FromBoot {
-			r.proc.stop(fmt.Sprintf("it was restarted, since its connections to %s were lost", name))
-			s.in.wakeByLink(app.Web)
-		}
+	if lost != nil { // a request would meet a dead connection in the app's pool. It has run so that it can put its work away.
+		r.proc.stop("it was restarted, since " + lost.Error())
+		s.in.wakeByLink(app.Web)
 	}
 	return r.proc, nil
 }
 
-// resume waits for the called servers, since only then is it known whether the connections to them have lasted.
+func (s *start) beginRebuild(wholeWithin time.Duration) *rebuild {
+	s.in.mu.Lock()
+	defer s.in.mu.Unlock()
+	return s.in.beginRebuild(s.name, s.sealed, wholeWithin)
+}
+
+// resume lets the part run. The app waits for a cache that it has called, whose timers may close that connection.
 func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, called []app.Part) error {
 	if err := s.in.wait(ctx, r.done); err != nil {
 		return err
@@ -251,7 +277,11 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, call
 	if err := errors.Join(r.attached(), spent()); err != nil {
 		return err
 	}
-	if needed := slices.Concat(called, s.in.mustBoot()); s.name == app.Web && len(needed) > 0 {
+	needed := s.in.mustBoot()
+	if slices.Contains(called, app.Cache) {
+		needed = append(needed, app.Cache)
+	}
+	if s.name == app.Web && len(needed) > 0 {
 		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, needed...) }); err != nil {
 			return err
 		}
@@ -261,7 +291,22 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, call
 	failpoint.Hit("resume." + string(s.name))
 	r.proc.net.links.Release(s.name) // first, or the watcher could take a socket that the part has emptied for a hang-up
 	r.restored.Resume()
-	return s.trace.time("timers", func() error { r.restored.AwaitCatchUp(ctx); return nil })
+	return nil
+}
+
+// awaitCalled holds requests while the part runs its due timers, and until it is known whether its connections to the called servers have lasted.
+func (s *start) awaitCalled(ctx context.Context, r *rebuild, called []app.Part) (lost error) {
+	_ = s.trace.time("timers", func() error { r.restored.AwaitCatchUp(ctx); return nil })
+	for _, name := range called {
+		var err error
+		if name == app.DB {
+			err = s.trace.time("database", func() error { return s.in.Ensure(ctx, name) })
+		}
+		if err != nil || s.in.Parts()[name].Origin == FromBoot {
+			lost = fmt.Errorf("its connections to %s were lost", name)
+		}
+	}
+	return lost
 }
 
 // mustBoot lists the servers that neither run nor have an image, and so have no port at which a caller could wait.

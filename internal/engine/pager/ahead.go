@@ -182,7 +182,7 @@ func (s *space) bringWindow(w *window, at place, answer func(content []byte) err
 // installRest loads all of the store that s has faulted on. What cannot be read stays pending: the tree may never need it.
 func (s *space) installRest(class pace.Class, at place) {
 	p := s.pager
-	if err := p.loadFast(class, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
+	if err := p.stream(class, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"tidewell/internal/pace"
 )
 
+func init() { leastInheritedPages = 8 } // so that the forks of small programs inherit too
+
 // WatchForever, called before Resumed, makes the whole wake count as its first burst.
 func (p *Pager) WatchForever() {
 	p.watch.mu.Lock()
@@ -99,3 +101,6 @@ func (p *Pager) StreamRest() {
 	s := p.originals[0].space
 	p.tasks.Go(func() { s.installRest(pace.Likely, place{store: s.private, limit: allPages}) })
 }
+
+// IsWhole reports whether the tree was loaded before it ran.
+func (p *Pager) IsWhole() bool { return p.isWhole() }

@@ -13,5 +13,7 @@ That took 1 s at a load of 50.
 
 **Today's code still allows it,** since a request that has reached its app has no deadline: one way is [a stuck disk](../open/stuck-disk-hangs.md). Whether those requests had reached theirs was not noted.
 
+The life cycle is not the likely cause: in `TestPlannedStepsUnderFaults` every call must end by its deadline. That has no proxy and no real sandbox.
+
 **Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. It has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.
 With its patience cut to 3 s it did report some. In `test/chaos` such a request breaks `outcomes`, and fails the test.

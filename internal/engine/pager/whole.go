@@ -1,0 +1,172 @@
+package pager
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/policy"
+	"tidewell/internal/engine/proc"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/pace"
+	"tidewell/internal/wait"
+)
+
+// A fault costs as much as a few hundred KB of a stream. So a tree that the node can soon finish is loaded whole before
+// it runs, whatever its request will touch. Nothing of it is pending then, so it has no markers, and the kernel
+// serves its new pages and its calls alone. Its userfaultfd only notes writes. See journal/design/whole-restores.md.
+
+// ErrNotWhole means that a whole load met a damaged page. A tree that is paged may never need that one.
+var ErrNotWhole = errors.New("it cannot be loaded whole")
+
+// overwrite replaces the zeros that a page gets if it is read from outside before it is loaded, as ps reads a process's arguments.
+func (s *space) overwrite(page uint64, content []byte) error {
+	memory, err := os.OpenFile(proc.Path(s.pid, "mem"), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	_, err = memory.WriteAt(content, int64(page*pageSize))
+	return err
+}
+
+func (s *store) pendingIn(r pageRange) (pages int) {
+	for e := range s.pending(r) {
+		pages += int(e.Count)
+	}
+	return pages
+}
+
+func (p *Pager) sizeOf(pages int) pace.LoadSize {
+	return pace.LoadSize{DiskBytes: p.image.DiskBytes(pages), MemoryBytes: int64(pages) * pageSize}
+}
+
+// isWhole reports whether the tree's private memory is loaded before it runs.
+func (p *Pager) isWhole() bool { return p.wholeMemories > 0 }
+
+// startWhole loads the tree whole if it may.
+func (p *Pager) startWhole() {
+	if p.opts.WholeWithin == 0 && !p.opts.Eager {
+		return
+	}
+	bequest := p.findBequest()
+	booking, size, memories := p.bookWhole(bequest)
+	if memories == 0 {
+		return
+	}
+	p.wholeMemories, p.workingSetBytes, p.bequest = memories, size.MemoryBytes, bequest
+	p.opts.LoadShared = p.opts.LoadShared || memories == len(p.stores)
+	p.beforeRunning(func() error {
+		defer booking.End()
+		if bequest != nil {
+			if err := wait.On(p.ctx, bequest.planned); err != nil {
+				return err
+			}
+			p.loadBequest(booking)
+		}
+		return p.explain(p.image.Load(p.ctx, pace.WorkingSet, p.wantsOf(memories), func(target int, page uint64, content []byte) error {
+			mode := uint64(copyProtected)
+			if target < 0 {
+				target, mode = ^target, 0
+			}
+			defer failpoint.Hit("pager.loading")
+			defer booking.Took(len(content))
+			return p.installHot(mode, target, page, content)
+		}))
+	})
+}
+
+// explain takes the error of a whole load.
+func (p *Pager) explain(err error) error {
+	if errors.Is(err, image.ErrUnusable) && !p.opts.Eager {
+		return fmt.Errorf("%w: %w", ErrNotWhole, err)
+	}
+	return err
+}
+
+// bookWhole returns how many of the first memories are to be loaded. Shared memory that may be paged is left out if it must.
+func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize, memories int) {
+	choices := []int{len(p.stores)}
+	if p.hasLazyShared() {
+		choices = append(choices, len(p.originals))
+	}
+	for _, memories := range choices {
+		pages := 0
+		for _, st := range p.stores[:memories] {
+			pages += st.Pages()
+		}
+		if bequest != nil {
+			pages -= bequest.pages
+		}
+		if size = p.sizeOf(pages); p.opts.Eager {
+			return p.opts.Pace.BookLoad(size), size, memories
+		}
+		// An image may have more than the limit, which does not see the pages that have not come in.
+		if p.opts.MemoryBytes > 0 && size.MemoryBytes > p.opts.MemoryBytes*3/4 {
+			continue
+		}
+		if booking, ok := p.opts.Pace.TryLoad(size, p.timeForWhole(pages, bequest)); ok {
+			return booking, size, memories
+		}
+	}
+	return nil, size, 0
+}
+
+// timeForWhole returns how long a load of so many pages may take, which is longer where paging is known to be dear.
+func (p *Pager) timeForWhole(pages int, bequest *bequest) time.Duration {
+	for _, st := range p.stores[:len(p.originals)] {
+		if 2*awaitedPages(st.Memory) >= pages { // its working set alone would take half as long
+			return math.MaxInt64
+		}
+	}
+	if bequest != nil { // each worker would fault for its own copy
+		return 2 * p.opts.WholeWithin
+	}
+	return p.opts.WholeWithin
+}
+
+// wantsOf lists the pending pages of the first memories. The target is the memory, or its complement for pages that go in unprotected.
+func (p *Pager) wantsOf(memories int) (wants []image.Want) {
+	for i, st := range p.stores[:memories] {
+		var unprotected gapList
+		for _, h := range st.Hot {
+			if policy.TreatmentOf(h) == policy.Unprotected {
+				unprotected = appendRange(unprotected, onePage(h.Page))
+			}
+		}
+		for r := range unprotected.outside(allPages) {
+			wants = st.appendWants(wants, r, i)
+		}
+		for _, r := range unprotected {
+			wants = st.appendWants(wants, r, ^i)
+		}
+	}
+	return wants
+}
+
+func (s *store) appendWants(wants []image.Want, r pageRange, target int) []image.Want {
+	for e := range s.pending(r) {
+		wants = append(wants, image.Want{Extent: e, Target: target})
+	}
+	return wants
+}
+
+// Watch is what a restored process passes to UFFDIO_API, and to UFFDIO_REGISTER for its Private and Copied areas.
+type Watch struct{ Features, Mode int }
+
+// Watches returns that of each space. It follows PlanMarkers.
+func (p *Pager) Watches() (watches []Watch) {
+	for i, o := range p.originals {
+		w, l := Watch{allFeatures, registerMissing | registerWrites}, &p.layout.Spaces[i]
+		if p.isWhole() && len(o.bare)+len(l.Gaps) == 0 { // a gap must fault
+			if w.Mode = registerWrites; len(l.Mappings) == 0 || !p.hasLazyShared() {
+				w.Features &^= changeEvents
+			}
+		}
+		watches = append(watches, w)
+	}
+	return watches
+}

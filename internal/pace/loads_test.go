@@ -1,0 +1,54 @@
+package pace
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func nodeForLoads(freeBytes int64) *Scheduler {
+	return New(Options{CPUs: 8, Pressure: func() float64 { return 0 }, FreeMemory: func() (_, _ int64) { return freeBytes, 4 << 30 }})
+}
+
+// heapOfObjects takes a quiet node about 35 ms.
+var heapOfObjects = LoadSize{DiskBytes: 64 << 20, MemoryBytes: 200 << 20}
+
+func tryAll(s *Scheduler, within time.Duration) (booked []*Booking) {
+	for b, ok := s.TryLoad(heapOfObjects, within); ok; b, ok = s.TryLoad(heapOfObjects, within) {
+		booked = append(booked, b)
+	}
+	return booked
+}
+
+func TestLoadsAreBookedAsFarAsTheBacklogAndTheirLatenessAllow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const within = 100 * time.Millisecond
+		s := nodeForLoads(4 << 30)
+		booked := tryAll(s, within)
+		require.Len(t, booked, 2)
+		booked[0].Took(150 << 20)
+		booked = append(booked, tryAll(s, within)...)
+		require.Len(t, booked, 3, "what has come in is no backlog")
+
+		booked[1].End()
+		booked[2].End()
+		time.Sleep(time.Second)
+		require.Empty(t, tryAll(s, within), "a load hangs")
+		booked[0].End()
+		require.Empty(t, tryAll(s, within), "the last one was late")
+		time.Sleep(time.Minute)
+		require.Len(t, tryAll(s, within), 2)
+	})
+}
+
+func TestLoadsAndPromisesCountEachOthersMemory(t *testing.T) {
+	s := nodeForLoads(2 << 30)
+	require.True(t, s.PromiseMemory("other", 400<<20))
+	booked := tryAll(s, time.Hour)
+	require.Len(t, booked, 2, "a quarter of the node stays free")
+	require.False(t, s.PromiseMemory("large", 1200<<20))
+	booked[0].End()
+	require.True(t, s.PromiseMemory("large", 1200<<20))
+}
