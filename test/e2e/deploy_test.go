@@ -31,6 +31,7 @@ func TestDeploy(t *testing.T) {
 		"lazy":      noStartWaitsForARequest,
 		"input":     badInputIsExplained,
 		"image":     imageBringsItsOwnRoot,
+		"ipv6":      aListenerWithOnlyIPv6IsReached,
 		"dotted":    aVariableThatTheShellWouldDropIsRefused,
 	})
 }

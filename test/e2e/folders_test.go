@@ -37,7 +37,7 @@ func persistedFilesLast(t *testing.T, c *harness.Cluster, name string) {
 		reply := c.GetPatiently(c.Live(), name, "/visit")
 		reply.JSON(t, &got)
 		want.Rows, want.Lines = want.Rows+1, lines
-		require.Equal(t, want, got)
+		require.Equal(t, want, got, c.Tidewell("logs", name))
 		return reply.Wake()
 	}
 	c.Deploy(name, folder)
@@ -72,7 +72,7 @@ func deployOutput(t *testing.T, c *harness.Cluster, args ...string) string {
 }
 
 func noChangeOfTheListLosesAFile(t *testing.T, c *harness.Cluster, name string) {
-	folder := siteFolder(t, map[string]string{"media/.keep": ""})
+	folder := siteFolder(t, map[string]string{"media/.keep": "", "media/a b/shipped": "the first file, while the old version runs"})
 	c.Deploy(name, folder)
 	require.Contains(t, c.Refused("deploy", name, folder, "--persist", "site.js"), "only a folder")
 	c.Deploy(name, folder, "--persist", "media/a b")
@@ -85,7 +85,7 @@ func noChangeOfTheListLosesAFile(t *testing.T, c *harness.Cluster, name string) 
 	require.Equal(t, "kept", inData(c, name, read))
 
 	require.Contains(t, deployOutput(t, c, name, folder, "--persist", "none"), "stay in /data/.persisted/app/media")
-	require.Equal(t, "kept", inData(c, name, "cat '.persisted/app/media/a b/file'; test ! -e '/app/media/a b'"))
+	require.Equal(t, "kept", inData(c, name, "cat '.persisted/app/media/a b/file'; test ! -e '/app/media/a b/file'"))
 	c.Deploy(name, folder, "--persist", "media")
 	require.Equal(t, "kept", inData(c, name, read))
 

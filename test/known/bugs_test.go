@@ -8,7 +8,6 @@ var bugs = []bug{
 	{"cluster/image_stays_open.py", "image-held.md", race},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", race},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
-	{"containers/workdir_hidden.py", "missing-workdir.md", slow},
 	{"images/known29_forks_killed.py", "forks-killed.md", race},
 	{"images/large_mapping_slow.py", "large-mapping-wakes-slowly.md", race},
 	{"images/reaped_cmdline_boots.py", "reaped-stat-open-boots.md", slow},

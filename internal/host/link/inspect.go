@@ -122,7 +122,9 @@ func (t *Table) unpairedBytes(v view) ([]byte, error) {
 }
 
 // isInStack reports whether a peer is a part or the node, and no server outside.
-func isInStack(peer netip.Addr) bool { return peer.IsLoopback() || peer.Unmap() == sandbox.ProxyAddr }
+func isInStack(peer netip.Addr) bool {
+	return peer.IsLoopback() || peer.Unmap() == sandbox.ProxyAddr || peer == sandbox.ProxyAddr6
+}
 
 // checkPeer fails while a local sender that has closed its end still has bytes on their way,
 // or a listener has yet to take the connection up. No descriptor leads to those.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/sockopt"
 )
 
 // A listener whose queue is full drops a SYN, and the kernel would repeat it only after a whole second.
@@ -25,16 +27,30 @@ func (n *Net) Dial(ctx context.Context, port int) (*net.TCPConn, error) {
 
 // DialAsProxy is like Dial, but comes from ProxyAddr.
 func (n *Net) DialAsProxy(ctx context.Context, port int) (*net.TCPConn, error) {
-	return n.dial(ctx, ProxyAddr, port)
+	return n.dialEither(ctx, ProxyAddr, port)
 }
 
 // Probe is like Dial, but reaches a port that is diverted.
 func (n *Net) Probe(ctx context.Context, port int) (*net.TCPConn, error) {
-	return n.dial(ctx, probeAddr, port)
+	return n.dialEither(ctx, probeAddr, port)
+}
+
+// dialEither reaches a listener that has only IPv6 too.
+func (n *Net) dialEither(ctx context.Context, from netip.Addr, port int) (*net.TCPConn, error) {
+	conn, err := n.dial(ctx, from, port)
+	if errors.Is(err, unix.ECONNREFUSED) {
+		if conn, err := n.dial(ctx, ProxyAddr6, port); err == nil {
+			return conn, nil
+		}
+	}
+	return conn, err
 }
 
 func (n *Net) dial(ctx context.Context, from netip.Addr, port int) (*net.TCPConn, error) {
 	to := netip.AddrPortFrom(loopback, uint16(port))
+	if from.Is6() {
+		to = netip.AddrPortFrom(netip.IPv6Loopback(), uint16(port))
+	}
 	for gap := firstDialGap; ; gap = min(2*gap, maxDialGap) {
 		// The dialer's own connect then finds the socket connected.
 		dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, socket syscall.RawConn) (err error) {
@@ -43,7 +59,7 @@ func (n *Net) dial(ctx context.Context, from netip.Addr, port int) (*net.TCPConn
 		}}
 		var conn net.Conn
 		err := n.Do(func() (err error) {
-			conn, err = dialer.DialContext(ctx, "tcp4", to.String())
+			conn, err = dialer.DialContext(ctx, "tcp", to.String())
 			return err
 		})
 		if err == nil {
@@ -62,7 +78,7 @@ func (n *Net) connect(fd int, from netip.Addr, to netip.AddrPort, patience time.
 		if err := unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1); err != nil {
 			return os.NewSyscallError("setsockopt", err)
 		}
-		if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: from.As4()}); err != nil {
+		if err := unix.Bind(fd, sockopt.Sockaddr(netip.AddrPortFrom(from, 0))); err != nil {
 			return os.NewSyscallError("bind", err)
 		}
 	}
@@ -72,7 +88,7 @@ func (n *Net) connect(fd int, from netip.Addr, to netip.AddrPort, patience time.
 	}
 	// Two at once could both be promised a queue's last place. The loser would seem connected, and not be read for seconds.
 	n.connecting.Lock()
-	err := unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+	err := unix.Connect(fd, sockopt.Sockaddr(to))
 	n.connecting.Unlock()
 	if !errors.Is(err, unix.EINPROGRESS) {
 		return os.NewSyscallError("connect", err)

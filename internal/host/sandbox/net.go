@@ -23,6 +23,8 @@ var (
 	ResolverAddr = netip.MustParseAddrPort("127.0.0.53:53")
 	// ProxyAddr is where an app's requests come from. It is private, which frameworks take for a proxy's, and not the sandbox's own.
 	ProxyAddr = netip.MustParseAddr("10.255.255.254")
+	// ProxyAddr6 takes its place for an app that listens only on IPv6.
+	ProxyAddr6 = netip.MustParseAddr("fdff:ffff:ffff::fe")
 	// ownAddr is the source of outbound connections: RFC 7600's dummy address.
 	// Without one that is not loopback, getaddrinfo would take IPv4 for absent.
 	ownAddr = netip.MustParseAddr("192.0.0.8")
@@ -104,6 +106,9 @@ func routeAllToLoopback() error {
 	if err := handle.AddrAdd(device, &netlink.Addr{IPNet: netlink.NewIPNet(ownAddr.AsSlice())}); err != nil {
 		return err
 	}
+	if err := admitProxyAddr6(handle); err != nil {
+		return err
+	}
 	return handle.RouteAdd(&netlink.Route{
 		LinkIndex: loopbackIndex,
 		Dst:       &net.IPNet{IP: net.IPv4zero.To4(), Mask: net.CIDRMask(0, 32)},
@@ -112,6 +117,18 @@ func routeAllToLoopback() error {
 		Table:     unix.RT_TABLE_LOCAL,
 		Scope:     netlink.SCOPE_HOST,
 	})
+}
+
+// admitProxyAddr6 makes it local without giving it to the device, where it would make getaddrinfo take IPv6 for present.
+func admitProxyAddr6(handle *netlink.Handle) error {
+	err := writeControl("/proc/sys/net/ipv6/ip_nonlocal_bind", "1")
+	if err == nil {
+		err = handle.RouteAdd(&netlink.Route{LinkIndex: loopbackIndex, Dst: netlink.NewIPNet(ProxyAddr6.AsSlice()), Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL})
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EACCES) { // the machine has turned IPv6 off
+		return nil
+	}
+	return err
 }
 
 // Do runs fn in the namespace, on the calling goroutine. Sockets that it makes stay there.

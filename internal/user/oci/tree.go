@@ -38,7 +38,6 @@ type file struct {
 	header   *tar.Header
 	spooled  int64
 	children map[string]*file // nil unless it is a folder
-	archived string           // its first name in the output
 }
 
 func newTree(spool *os.File) *tree { return &tree{root: impliedFolder(), spool: spool} }
@@ -212,12 +211,14 @@ func (t *tree) unlink(name string) {
 }
 
 // write archives the tree, each folder before its files and each file before its other names.
-func (t *tree) write(archive *tar.Writer) error { return t.writeFolder(archive, "./", t.root) }
+func (t *tree) write(archive *tar.Writer) error {
+	return t.writeFolder(archive, "./", t.root, map[*file]string{})
+}
 
-func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error {
+func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file, firstNames map[*file]string) error {
 	for _, name := range slices.Sorted(maps.Keys(folder.children)) {
 		f := folder.children[name]
-		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: f.archived, Format: tar.FormatPAX}
+		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: firstNames[f], Format: tar.FormatPAX}
 		if err := bundle.CheckPath(path.Clean(header.Name)); err != nil { // links can make it longer than it was
 			return fmt.Errorf("%.200q: %w", header.Name, err)
 		}
@@ -226,8 +227,8 @@ func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error 
 		default:
 			continue // devices and pipes, which a release does not keep
 		}
-		if f.archived == "" {
-			f.archived = header.Name
+		if firstNames[f] == "" {
+			firstNames[f] = header.Name
 			header.Typeflag, header.Linkname, header.Size = f.header.Typeflag, f.header.Linkname, f.header.Size
 			header.Mode, header.ModTime = f.header.Mode, f.header.ModTime
 		}
@@ -236,7 +237,7 @@ func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error 
 			_, err = io.Copy(archive, io.NewSectionReader(t.spool, f.spooled, header.Size))
 		}
 		if err == nil {
-			err = t.writeFolder(archive, header.Name+"/", f)
+			err = t.writeFolder(archive, header.Name+"/", f, firstNames)
 		}
 		if err != nil {
 			return err

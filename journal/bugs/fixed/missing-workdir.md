@@ -1,6 +1,6 @@
 # An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start.
 
-Status: partly fixed. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a model, as a lead, and repeated on the real programs by the fixer of the sandbox, a model.
 
@@ -12,7 +12,7 @@ Status: partly fixed. Rank C.
 
 **What it could harm.** An image that has the folder is packed as before.
 
-**What remains.** A folder below `/data` is hidden by the volume, and the boot's error names it. One below `/tmp` is now [copied](../fixed/image-files-hidden.md).
-We did not try making it at each start. That would write to the app's volume, and would start an app in an empty folder where its image has files.
+**Second fix.** A folder below `/data` or `/tmp` is made at each start. At first we held back, as that might start an app in an empty folder where its image has files.
+It no longer can: such an image is refused, or [its files are copied](../../design/writable-folders.md), or its user has given them up by `--hide`.
 
-**Test.** `TestAWorkingFolderThatIsInNoLayerIsMade`. `containers/workdir_hidden.py` in `test/known` shows what remains, and is expected to fail.
+**Test.** `TestAWorkingFolderThatIsInNoLayerIsMade`, `TestScratchAndAWorkingFolderAreMadeForEachStart`.

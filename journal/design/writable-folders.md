@@ -1,0 +1,28 @@
+# Writable folders
+
+Topic: Data and ownership. Folders of a release are mounts of the volume or of `/tmp`, and a release's files are merged in without undoing the app's.
+
+**Problem.** Ready-made apps write uploads, databases and caches beside their code, and a release is read-only. Trying public apps showed it at once: each needed links or patches.
+
+| Option, judged by reading | For | Against |
+|---|---|---|
+| Links in the release, as builds first made for `/tmp` | Nothing to do at a wake | `realpath` leaves the app's folder, which breaks `../` in PHP and Node. All links led to `/tmp` itself, so folders shared their names. The release's own files there were dropped |
+| A writable overlay over the whole release | No setting | Its upper layer would be saved at each sleep, or be on FUSE. Nothing would tell uploads from caches |
+| An overlay for each folder | The release's files need no copy | New device numbers at each wake, and an upload that came with v1 would vanish with v2 |
+| **Bind mounts** | What containers do | The release needs a folder there, so the client and the build add it. Seven system calls for each at a wake |
+
+**Where the files are.** Under `/data/.persisted`, by their whole path. So adding a folder's parent or child, or going from a folder to an image, finds the same files, and backups need no change.
+
+**Files that the release has there too.** Docker copies once, and then hides every later change. We first planned dpkg's rule, file by file: replace what the app has not changed, and add what is new. Two cases on paper lose data that way.
+A SQLite file is unchanged while its rows are in the journal, so it would be replaced. And a developer's `-wal` file, uploaded by accident, would be added beside the live database. So the rule is by folder: nothing is added where the app has changed a file of the release,
+and nothing is replaced where the app has a file of its own. What cannot be placed is set aside and named. Nothing is deleted, since people bring old uploads along in their first release only.
+The cost is that a shipped `logo.png` beside uploads is not updated by itself.
+
+Git's placeholders are not copied, and no record is written until a file is. Otherwise every Rails app would have a file in `/data`, and [stop its old version first](stop-first.md).
+
+**Who copies.** A second process of the node's program, as the tenant. The node must not wait for its own FUSE mount, and an image may have no shell. The stub makes the mounts, for the same reason.
+
+**An image's home.** Docker takes `HOME` from `/etc/passwd`. Doing so always would make nearly every image's home read-only, for the sake of a `.bashrc`. Persisting it would copy whole package trees to three replicas.
+So it counts only if it has more than what distributions and package managers leave, and `deploy` says so.
+
+**Limits.** An app that renames a folder in `/data/.persisted` boots at its next wake, with a new one. If it also makes another of that name, the wake shows that one. Copying large folders was not timed.
