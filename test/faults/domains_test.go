@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/front/route"
@@ -122,6 +123,8 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	require.NoError(t, removed())
 	c.Tidewell("domains", "add", "new", moved)
 	c.Sleep("old")
+	c.Tidewell("domains", "add", "old", kept)
+	require.Equal(t, app.Asleep, c.Status("old").State)
 
 	for _, n := range victims {
 		n.Kill()
