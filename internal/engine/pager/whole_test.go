@@ -139,6 +139,7 @@ func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
 		}))
 		s.do("scan", 0, heapPages)
 		s.do("write", seed, 100)
+		require.True(t, s.Pager.IsWhole(), "only with sharing does it fit its limit")
 		require.Less(t, s.privateMegabytes(), heapMegabytes*5/4)
 		require.Less(t, s.bytesOfSleep(), 2*megabyte)
 	}
