@@ -57,7 +57,7 @@ func TestBuilds(t *testing.T) {
 	for name, run := range map[string]scenario{
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
-		"shares": sharedFilesLookPrivate,
+		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -75,6 +75,7 @@ func aRepositoryIsBuiltAndRebuilt(t *testing.T, c *harness.Cluster, name string)
 	})
 	first := shellIn(t, repository, `mkdir vendor; tar czf vendor/greet.tgz package; npm install --offline --package-lock-only --cache .git-cache >/dev/null; rm -rf package .git-cache
 		git init -q -b main; git add .; git commit -qm one; git rev-parse --short=12 HEAD; printf two >word; git commit -qam two`)
+	require.Contains(t, c.Refused("deploy", name, "file://"+repository+"#../absent"), "escapes")
 	require.Contains(t, deployed(t, c, name, "file://"+repository, "--ref", first), "Using node 90.1.0")
 	requireWakesWith(t, c, name, "hello,one,90")
 	require.Equal(t, "deploy "+first, releases(t, c, name)[0].Note)
@@ -111,6 +112,15 @@ s.make_server("", int(os.environ["PORT"]), lambda _, start: start("200 OK", []) 
 	require.NoError(t, file.Close())
 	c.Deploy(name, dir)
 	requireWakesWith(t, c, name, "hello")
+}
+
+func theNodesOwnPackagesStillServe(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{"requirements.txt": "gunicorn>=999\r\n", "Procfile": "web: gunicorn -b :$PORT main:app",
+		"main.py": `app = lambda _, start: start("200 OK", []) and [b"hello"]`})
+	require.Contains(t, c.Refused("deploy", name, dir), "check requirements.txt")
+	harness.WriteFiles(t, dir, map[string]string{"requirements.txt": "# Debian's\r\ngunicorn >= 19, <999\r\n"})
+	require.Contains(t, deployed(t, c, name, dir), "lists only what the node has already")
+	require.Equal(t, "hello", c.Get(c.Nodes[0], name, "/").Body)
 }
 
 func rubyGetsItsGems(t *testing.T, c *harness.Cluster, name string) {

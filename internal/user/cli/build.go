@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -32,14 +33,17 @@ func currentRelease(ctx context.Context, api *client.Client, name string) (app.R
 }
 
 // detectApp says what it has found.
-func detectApp(ctx context.Context, api *client.Client, name, folder string, p project) (found detect.App, current app.Release, err error) {
+func detectApp(ctx context.Context, api *client.Client, name, folder string, p project, change client.Change) (found detect.App, current app.Release, err error) {
 	given := detect.Given{Web: p.commands.Web, Build: p.config.Build, Runtime: p.config.Runtime, Static: p.config.Static, Dockerfile: p.config.Dockerfile}
-	if found, err = detect.Folder(folder, given); err != nil {
-		return found, current, err
-	} else if current, err = currentRelease(ctx, api, name); err != nil {
+	if current, err = currentRelease(ctx, api, name); err != nil {
 		return found, current, err
 	}
-	if given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""; given.RanAsItIs {
+	given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""
+	given.Variables = fmt.Sprint(change.SetEnv, change.FileEnv)
+	if found, err = detect.Folder(folder, given); err == nil && current.Version == 0 && len(found.Trial.Steps) > 0 {
+		given.PassedTrial, err = passesTrial(ctx, api, name, folder, found.Trial, change)
+	}
+	if given.PassedTrial {
 		found, err = detect.Folder(folder, given)
 	}
 	if found.Summary != "" {
@@ -54,9 +58,22 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 	return found, current, err
 }
 
+// passesTrial asks a node whether it has a new app's packages, since nothing in the folder tells.
+func passesTrial(ctx context.Context, api *client.Client, name, folder string, trial plan.Plan, change client.Change) (_ bool, err error) {
+	change.Code = &client.Code{Web: client.Shell("true")}
+	if change.Code.Bundle, err = api.UploadFolder(ctx, folder, detect.TrialExclude, func(_, _ int64) {}); err != nil {
+		return false, err
+	}
+	_, err = api.Build(ctx, name, client.Build{Change: change, Plan: trial}, io.Discard)
+	if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Status == http.StatusUnprocessableEntity {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // sendFolder uploads a folder, has it built if need be, and puts the result in change.
 func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p project, change *client.Change) error {
-	found, current, err := detectApp(ctx, api, v.App.Name, v.Folder, p)
+	found, current, err := detectApp(ctx, api, v.App.Name, v.Folder, p, *change)
 	if err != nil {
 		return err
 	} else if found.Dockerfile != "" {

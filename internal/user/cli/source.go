@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 )
@@ -39,7 +40,24 @@ func checkOut(ctx context.Context, source, ref string) (folder string, done func
 		done()
 		return "", nil, err
 	}
-	return strings.TrimSuffix(clone+"/"+within, "/"), done, nil
+	if within = strings.Trim(within, "/"); within != "" {
+		if err := checkWithin(clone, within); err != nil {
+			done()
+			return "", nil, fmt.Errorf("the repository has no folder %q: %w", within, err)
+		}
+	}
+	return filepath.Join(clone, within), done, nil
+}
+
+// checkWithin keeps .. and a repository's links from naming the client's own files.
+func checkWithin(clone, folder string) error {
+	root, err := os.OpenRoot(clone)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	_, err = root.Stat(filepath.Clean(folder))
+	return err
 }
 
 // cloneAt keeps the line ends that were committed, whatever the client's git would make of them.

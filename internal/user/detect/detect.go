@@ -33,8 +33,10 @@ type Given struct {
 	// Runtime is AsItIs, or a language with an optional version, as in node@22.
 	Runtime            string
 	Static, Dockerfile string
-	// RanAsItIs says that the app's current release is a folder that no plan has built.
-	RanAsItIs bool
+	// Variables has the values of those that the deploy sets, which may name folders.
+	Variables string
+	// RanAsItIs says that the app's current release is a folder that no plan has built, and PassedTrial that App.Trial has succeeded.
+	RanAsItIs, PassedTrial bool
 }
 
 // App is how to deploy a folder. The zero App uploads it as it is.
@@ -43,6 +45,8 @@ type App struct {
 	Summary string
 	Notices []string
 	Plan    plan.Plan
+	// Trial, if it has steps, tells whether the node has all that the folder lists, so that it can be deployed as it is.
+	Trial plan.Plan
 	// Exclude has patterns of files that the build makes anew.
 	Exclude []string
 
@@ -72,6 +76,8 @@ type language struct {
 	asks func(*folder) plan.Runtime
 	// bringsPackages reports whether a folder with a Procfile can run without a build.
 	bringsPackages func(*folder, Given) bool
+	// nodeHas, if set, returns a command that succeeds where the listed packages are installed already, or "".
+	nodeHas func(*folder, Given) string
 	// plan leaves both Web and Static empty if it cannot tell how the app starts. sample is then the line to suggest.
 	plan   func(*folder, Given) App
 	sample string
@@ -120,7 +126,10 @@ func (f *folder) detect(given Given) (App, error) {
 		return f.planFor(python, "", given), nil
 	}
 	procfile, _ := filepath.Abs(filepath.Join(f.dir, "Procfile"))
-	if len(present) > 0 {
+	if site := f.siteFolder(); site != "" && len(present) == 0 && f.hasServer() {
+		return App{}, fmt.Errorf(`%s is missing, and the pages are beside a server's source: create it with a line such as "web: node server.js", `+
+			`or add static = %q to tidewell.toml to publish all of that folder`, procfile, site)
+	} else if len(present) > 0 {
 		return App{}, fmt.Errorf(`%s is missing, and the %s project does not say how it starts: create it with a line such as "web: %s"`, procfile, present[0].name, present[0].sample)
 	}
 	return App{}, fmt.Errorf(`%s is missing, and there is no package.json, requirements.txt, pyproject.toml, Gemfile, go.mod, index.html or Dockerfile: `+
@@ -166,22 +175,29 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 		return App{}, nil
 	}
 	l, reason := present[0], ""
+	isSelfContained := l.bringsPackages(f, given) || slices.ContainsFunc(pathsIn(programOf(given.Web)), f.isCompiled)
 	switch {
 	case given.Runtime != "":
 	case given.Build != "":
 		reason = "has its own build command"
-	case lacksList || l.bringsPackages(f, given):
+	case lacksList || isSelfContained:
 		reason = "needs no packages from outside"
+	case given.PassedTrial:
+		reason = "lists only what the node has already"
 	case given.RanAsItIs && l.name != node.name && l.name != golang.name: // it may use the node's own packages
 		reason = "has run without a build so far"
 	}
 	if reason == "" {
-		return f.planFor(l, version, given), nil
+		found := f.planFor(l, version, given)
+		if given.Runtime == "" && l.nodeHas != nil {
+			found.Trial = f.trialFor(l, given)
+		}
+		return found, nil
 	}
 	notice := fmt.Sprintf("Deploying the folder as it is, since it %s: --runtime %s would install its packages.", reason, l.name)
-	if asked := l.asks(f); asked.Want != "" && !asked.BuildOnly {
+	if asked := l.asks(f); asked.Want != "" && !asked.BuildOnly && !given.PassedTrial {
 		notice = fmt.Sprintf("%s asks for %s %s, but the folder %s, so it runs on the node's own %[2]s, whatever its version: give --runtime %[2]s to get that one.", asked.AskedIn, l.name, asked.Want, reason)
-	} else if !given.RanAsItIs || l.bringsPackages(f, given) || given.Build != "" {
+	} else if !given.RanAsItIs && !given.PassedTrial || isSelfContained || given.Build != "" {
 		notice = ""
 	}
 	f.err = nil // no file that was not read before may fail such a deploy
@@ -285,6 +301,7 @@ func (f *folder) siteFolder() string {
 
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
 func (f *folder) hasServer() bool {
-	others := []string{"composer.json", "index.php", "public/index.php", "Cargo.toml", "pom.xml", "build.gradle", "build.gradle.kts", "mix.exs", "deno.json"}
-	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers, []string{"app.py", "main.py"})...) != "" || readPackage(f).uses(nodeServers...)
+	others := []string{"composer.json", "index.php", "public/index.php", "Cargo.toml", "pom.xml", "build.gradle", "build.gradle.kts", "mix.exs", "deno.json",
+		"server.js", "server.mjs", "server.ts", "server.py", "server.rb", "app.rb", "config.ru", "main.go"}
+	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers, []string{"app.py", "main.py"})...) != "" || len(f.glob("*.php", "*/*.php")) > 0 || readPackage(f).uses(nodeServers...)
 }

@@ -77,6 +77,19 @@ var cases = map[string]struct {
 	"heroku":    {Given{Web: "gunicorn a"}, files{"requirements.txt": "a\n", "runtime.txt": "python-3.12.4\n"}, []string{"python@3.12.4;", "pip install -r"}},
 	"as before": {Given{Web: "gunicorn a", RanAsItIs: true}, files{"requirements.txt": "a\n"}, []string{"no steps", "--runtime python"}},
 
+	"target":         {Given{Web: "python3 a.py"}, files{"requirements.txt": "a\n", "vendor/py/a-1.dist-info/RECORD": ""}, []string{"no steps"}},
+	"prefix":         {Given{Web: "python3 a.py"}, files{"requirements.txt": "a\n", ".local/lib/python3.11/site-packages/a-1.dist-info/RECORD": ""}, []string{"no steps"}},
+	"venv by path":   {Given{Web: "/app/.venv/bin/python a.py"}, files{"requirements.txt": "a\n", ".venv/pyvenv.cfg": ""}, []string{"no steps"}},
+	"venv by script": {Given{Web: "sh start.sh"}, files{"requirements.txt": "a\n", ".venv/pyvenv.cfg": "", "start.sh": ". .venv/bin/activate\n"}, []string{"no steps"}},
+	"venv by PATH":   {Given{Web: "gunicorn a", Variables: "/app/venv/bin:/usr/bin"}, files{"requirements.txt": "a\n", "venv/pyvenv.cfg": ""}, []string{"no steps"}},
+	"laptop's venv":  {Given{Web: "gunicorn a"}, files{"requirements.txt": "a\n", ".venv/pyvenv.cfg": "", ".venv/lib/python3.11/site-packages/a-1.dist-info/RECORD": ""}, []string{"pip install -r"}},
+	"own gems":       {Given{Web: "bundle exec puma"}, files{"Gemfile": "gem 'puma'\n", "vendor/gems/ruby/3.1.0/specifications/puma-6.gemspec": ""}, []string{"no steps"}},
+	"zero installs":  {Given{Web: "node -r ./.pnp.cjs a"}, files{"package.json": express, ".pnp.cjs": "", ".yarn/cache/express.zip": ""}, []string{"no steps"}},
+	"inner packages": {Given{Web: "node api/a.js"}, files{"package.json": express, "api/node_modules/express/a": ""}, []string{"no steps"}},
+	"other program":  {Given{Web: "./shop"}, files{"package.json": express, "shop": "\x7fELF"}, []string{"no steps"}},
+	"bundled":        {Given{Web: "node dist/a.js"}, files{"package.json": express, "dist/a.js": "require('node:http')"}, []string{"no steps"}},
+	"only compiled":  {Given{Web: "node dist/a.js"}, files{"package.json": express, "dist/a.js": "require('express')"}, []string{"npm install"}},
+
 	"rails": {Given{}, files{"Gemfile": "ruby '>= 3.3', '< 4.1'\ngem 'rails'\ngem 'pg'\ngem 'propshaft'\n", "config/application.rb": "", "package.json": `{"scripts": {"build": "esbuild"}}`},
 		[]string{"rails server", "db:migrate", "ruby@>= 3.3, < 4.1; node@;", "npm run build; bundle exec rake assets:precompile"}},
 	"rack":     {Given{}, files{"Gemfile": "gem 'puma'\n", ".ruby-version": "ruby-3.4.1\n", "config.ru": ""}, []string{"web=bundle exec puma", "ruby@3.4.1;"}},
@@ -89,6 +102,9 @@ var cases = map[string]struct {
 	"pages":      {Given{}, files{"public/index.html": ""}, []string{"static=pages [public]", "no steps"}},
 	"named":      {Given{Static: "out/", Build: "make"}, nil, []string{"static=pages [out]", " make;"}},
 	"php":        {Given{}, files{"index.php": "", "index.html": ""}, []string{"error:"}},
+	"form":       {Given{}, files{"contact.php": "", "index.html": ""}, []string{"error:", `static = "."`}},
+	"bare node":  {Given{}, files{"server.js": "", "index.html": ""}, []string{"error:"}},
+	"bare flask": {Given{}, files{"server.py": "", "index.html": ""}, []string{"web=python server.py;"}},
 	"dockerfile": {Given{}, files{"Dockerfile": "", "Cargo.toml": ""}, []string{"dockerfile=Dockerfile;"}},
 }
 
@@ -102,7 +118,7 @@ func TestProjectsAreToldApartHoweverTheyWereSaved(t *testing.T) {
 			for _, encoding := range []func(string) (string, error){unicode.UTF8BOM.NewEncoder().String, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String} {
 				saved := maps.Clone(c.project)
 				for name, content := range saved {
-					if name != "shop" && filepath.Ext(name) != ".go" {
+					if name != "shop" && filepath.Ext(name) != ".go" && name != "dist/a.js" {
 						saved[name], _ = encoding(strings.ReplaceAll(content, "\n", "\r\n"))
 					}
 				}

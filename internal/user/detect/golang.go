@@ -18,8 +18,7 @@ var golang = language{
 	starts: regexp.MustCompile(`^go$`),
 	asks:   asksForGo, plan: planGo,
 	bringsPackages: func(f *folder, given Given) bool {
-		compiled := func(name string) bool { return string(f.head(name, 4)) == "\x7fELF" }
-		return slices.ContainsFunc(append(f.glob("*", "bin/*"), path.Clean(strings.TrimPrefix(programOf(given.Web), appDir+"/"))), compiled)
+		return slices.ContainsFunc(append(f.glob("*", "bin/*", "build/*", "dist/*"), pathsIn(given.Web)...), f.isCompiled)
 	},
 }
 

@@ -16,10 +16,11 @@ var node = language{
 	name: "node", markers: []string{"package.json"}, sample: "node server.js",
 	starts: regexp.MustCompile(`^(node|nodejs|npm|npx|pnpm|yarn|next|nuxt|tsx|ts-node|pm2.*)$`),
 	asks:   asksForNode, plan: planNode,
-	bringsPackages: func(f *folder, _ Given) bool {
+	bringsPackages: func(f *folder, given Given) bool {
 		p := readPackage(f)
 		needsNone := len(p.Dependencies) == 0 && p.Workspaces == nil && p.buildScript() == "" && asksForNode(f).Want == ""
-		return f.first("node_modules", ".next/standalone", ".output/server") != "" || needsNone
+		return f.first("node_modules", ".next/standalone", ".output/server") != "" || needsNone || f.first(".pnp.cjs", ".pnp.js") != "" && len(f.glob(".yarn/cache/*.zip")) > 0 ||
+			slices.ContainsFunc(pathsIn(given.Web), func(name string) bool { return f.first(strings.Split(name, "/")[0]+"/node_modules") != "" }) || f.startsBundle(p, given.Web)
 	},
 }
 

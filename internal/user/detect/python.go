@@ -15,11 +15,12 @@ import (
 var python = language{
 	name: "python", markers: []string{"requirements.txt", "pyproject.toml", "Pipfile"}, sample: "gunicorn app:app",
 	starts: regexp.MustCompile(`^(python[\d.]*|gunicorn|uvicorn|daphne|hypercorn|granian|waitress-serve|flask|fastapi|streamlit)$`),
-	asks:   asksForPython, plan: planPython,
+	asks:   asksForPython, plan: planPython, nodeHas: nodeHasRequirements,
 	bringsPackages: func(f *folder, given Given) bool {
 		needsNone := f.first("pyproject.toml", "Pipfile") == "" && !matches(`(?m)^\s*[^#\s]`, f.scan("requirements.txt")) && asksForPython(f).Want == ""
-		usesOwnEnvironment := f.first(path.Dir(path.Dir(path.Clean(programOf(given.Web))))+"/pyvenv.cfg") != "" || strings.Contains(given.Web, "/activate") || strings.Contains(given.Web, "PYTHONPATH=") && len(f.glob("*/lib/python*/site-packages")) > 0
-		return needsNone || usesOwnEnvironment || len(f.glob("*.dist-info", "*/*.dist-info")) > 0
+		program := pathsIn(programOf(given.Web) + " .")[0]
+		usesOwnEnvironment := f.first(path.Dir(path.Dir(program))+"/pyvenv.cfg") != "" || strings.Contains(given.Web, "/activate")
+		return needsNone || usesOwnEnvironment || f.holdsPythonPackages(given)
 	},
 }
 

@@ -12,7 +12,15 @@ var ruby = language{
 	name: "ruby", markers: []string{"Gemfile"}, sample: "bundle exec puma -p $PORT",
 	starts: regexp.MustCompile(`^(ruby|bundle|bundler|rails|puma|rackup|unicorn|thin)$`),
 	asks:   asksForRuby, plan: planRuby,
-	bringsPackages: func(f *folder, _ Given) bool { return f.first("vendor/bundle") != "" },
+	bringsPackages: func(f *folder, _ Given) bool {
+		return f.first("vendor/bundle") != "" || f.holds(`/specifications/[^/]+\.gemspec$`, 5, ".git", "node_modules")
+	},
+	nodeHas: func(f *folder, given Given) string {
+		if f.first("Gemfile.lock") == "" && programOf(given.Web) == "ruby" { // any other would have Bundler write a lock
+			return "bundle check"
+		}
+		return "test -e Gemfile.lock && BUNDLE_FROZEN=true bundle check"
+	},
 }
 
 func asksForRuby(f *folder) plan.Runtime {
