@@ -16,7 +16,8 @@ Railpack's 93 example projects of these kinds served as a trial that we had not 
 Angular's output is a pattern, which was taken literally, and gaps for SvelteKit's default adapter, `devEngines`, a lone `main.py` and a project's one script. A real Eleventy blog found another: `npx @11ty/eleventy --serve` passed for a server.
 Monorepos with no start script get a message. A start script that calls Bun fails at its boot.
 
-**What deploys as before** was the hard part, since a `Procfile` beside a `requirements.txt` may be an app on Debian's packages, and nothing in the folder tells. The app's current release does, so it decides. For a new app of that kind the changelog has the line to add.
+**What deploys as before** was the hard part, since a `Procfile` beside a `requirements.txt` may be an app on Debian's packages, and nothing in the folder tells. The app's current release does, so it decides. For a new app, a trial on the node looks for the listed packages among its own.
+That costs a first deploy one short build. Falling back after a failed install was not chosen, since a broken list must fail. A package that is used and not listed still needs `runtime = "none"`.
 
 ## Where a build runs
 

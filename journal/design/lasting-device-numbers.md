@@ -7,6 +7,7 @@ Topic: Saving and waking processes. A release's first stack needs no overlay, a 
 **Design.**
 
 1. An attribute on a release's folder names the first stack that used it on this node. That stack gets a plain mount: every other has an overlay, so no lock crosses. Its numbers are the disk's, and so last through a reboot and the upgrade from `193cba1`.
+   A release that [shares files](shared-release-files.md#masks) has no first stack.
 2. A save of the app puts the overlays that it sees on the *shelf*, a mount namespace of the node's. That takes no descriptor, which each fork would have to copy. Their cached names are dropped when the box closes.
    A box is now made with only its root. The wake adds the other mounts once, and they propagate to the sandboxes that were made ahead.
 3. The numbers are noted in `devices/`. At its start a node that is alone on its machine mounts empty file systems until it holds all numbers up to the highest noted. Then, from the lowest, it frees one and makes that overlay.

@@ -19,7 +19,24 @@ Fetching, mending and collecting follow the lenders that the archive's first ent
 **Times.** A new clone or install dates every file anew, so files are compared by content, and a borrowed one keeps its earlier time. Two traps: Python's and Bootsnap's compiled files name their source's time, so `.py` and `.rb` must match in that too.
 And a file that changes and changes back would get the parent's old time, so that `If-Modified-Since` keeps the version between. It is borrowed only if the current release has that very file.
 
+## Masks
+
+Bare links were [a wrong answer](../bugs/fixed/shared-files-look-changed.md): each one that is made or removed changes the `ctime` that a running app sees, and a lock holds under every name.
+So a release that may share has a second folder, with a file of the same size and no blocks for each. An overlay with `metacopy` takes the inode and times from there, and the content from the link.
+A lender needs its masks before an app first sees it. So an upload lends nothing, and a large one is shared only from its third release on.
+
+| Considered, by reading | Why not |
+|---|---|
+| Reflinks, or else copies | ext4 has none, so nothing would be shared there |
+| Masks that redirect to the lender's file, with no links | Any release could lend. But the path does not fit in an inode of 256 bytes, so each mask takes a block, and sites, mending and comparing could no longer read the folder |
+| Two copies, linked in turn | A failed deploy, a rollback or a collection still touches the one in use |
+
+With 12,800 files in 1,600 folders, on one node under a load of about 100, a redeploy took 5.3 and 5.4 s with masks and 3.4 and 3.7 s without, and added 13.0 MB in place of 6.5.
+About half is making them and half syncing. Making them a folder at a time, eight at once, could not be told from noise. Such a release is always an overlay, so [its device number](lasting-device-numbers.md) can change as any overlay's.
+
 ## Measured
+
+These are from before the masks.
 
 nextjs/deploy-render with Node 24, 12,365 files in 1,648 folders, on three nodes of one machine with a load average of 750 to 1,270.
 
@@ -31,5 +48,5 @@ nextjs/deploy-render with Node 24, 12,365 files in 1,648 folders, on three nodes
 A redeploy after one changed line took 4.6, 7.5 and 68 s more than `next build` and a restart. In the last, the machine's disk stalled for a minute, for other apps too. Once the load had fallen to about 120, it took 3.3, 3.4 and 3.8 s more. A small Express app took 2.5 and 4.1 s under the high load.
 Half of the processor time compares files, and a quarter makes links.
 
-**Costs.** A new link changes a file's `ctime` and link count under the release that runs, so a watcher that polls `stat` may see a change with the same content. Wakes from images are not affected. A damaged file is damaged in every release that has it, until each is checked.
+**Costs.** A damaged file is damaged in every release that has it, until each is checked.
 Images are not shared yet, since packing a tree would turn their own hard links into copies.

@@ -157,8 +157,11 @@ func aSiteRunsNothing(t *testing.T, c *harness.Cluster, name string) {
 			require.Equal(t, []any{http.StatusOK, want, ""}, []any{reply.Status, reply.Body, reply.Wake()})
 		}
 	}
-	c.Deploy(name, harness.Folder(t, map[string]string{"public/index.html": "one", "public/draft": "", ".tidewellignore": "/public/draft"}))
-	require.Equal(t, http.StatusNotFound, c.Get(c.Nodes[0], name, "/draft").Status)
+	dir := harness.Folder(t, map[string]string{"public/index.html": "one", "public/draft": "", "public/old.env": "", "public/keys": "A=1", ".tidewellignore": "/public/draft"})
+	c.Deploy(name, dir, "--env-file", dir+"/public/keys")
+	for _, hidden := range []string{"/draft", "/old.env", "/keys"} {
+		require.Equal(t, http.StatusNotFound, c.Get(c.Nodes[0], name, hidden).Status, hidden)
+	}
 	epoch := c.Status(name).Epoch
 	requireSite("one")
 	require.Equal(t, epoch, c.Status(name).Epoch)

@@ -24,7 +24,7 @@ const (
 	folderAttribute = "trusted.tidewell.masked"
 	maskAttribute   = "trusted.overlay.metacopy"
 
-	makers = 4
+	makers = 8
 )
 
 // Mark says that dir is to be shown only under its masks, which Update makes.
@@ -44,40 +44,65 @@ func Update(dir string, replaced []string) (changed bool, err error) {
 		return false, nil
 	}
 	_, err = os.Lstat(masks)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	folders := map[string]fs.FileInfo{}
-	var making errgroup.Group
-	making.SetLimit(makers)
-	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
-			return err
-		}
-		file, err := entry.Info()
-		switch path := filepath.Join(masks, name); {
+	u := &update{dir: dir, masks: masks, replaced: replaced, isNew: errors.Is(err, fs.ErrNotExist)}
+	if u.isNew {
+		u.others.SetLimit(makers)
+	} else {
+		u.others.SetLimit(0) // there is one spare
+	}
+	err = u.folder(".")
+	err = cmp.Or(err, u.others.Wait())
+	return u.isNew || u.changed, err
+}
+
+type update struct {
+	dir, masks     string
+	replaced       []string
+	isNew, changed bool
+	// others take whole folders, since files that are made in one wait for each other.
+	others errgroup.Group
+}
+
+func (u *update) folder(name string) error {
+	path := filepath.Join(u.masks, name)
+	entries, err := os.ReadDir(filepath.Join(u.dir, name))
+	err = cmp.Or(err, os.MkdirAll(path, 0o755))
+	for _, entry := range entries {
+		switch inner := filepath.Join(name, entry.Name()); {
 		case err != nil:
 			return err
+		case entry.Type().IsRegular():
+			err = u.file(inner, entry)
 		case entry.IsDir():
-			folders[path] = file
-			return os.MkdirAll(path, file.Mode().Perm())
-		case isNew:
-			making.Go(func() error { return write(path, file) })
-		case !fits(path, file) || slices.Contains(replaced, name):
-			changed = true
-			spare := filepath.Join(filepath.Dir(masks), spareName) // a mask that is half made would show zeros
-			if err := cmp.Or(os.RemoveAll(spare), write(spare, file)); err != nil {
-				return err
+			err = os.MkdirAll(filepath.Join(u.masks, inner), 0o755) // before this folder's time is set
+			if err == nil && !u.others.TryGo(func() error { return u.folder(inner) }) {
+				err = u.folder(inner)
 			}
-			return os.Rename(spare, path)
-		}
-		return nil
-	})
-	err = cmp.Or(err, making.Wait())
-	for path, folder := range folders {
-		if !looksLike(path, folder) {
-			err = cmp.Or(err, dress(path, folder))
 		}
 	}
-	return changed || isNew, err
+	folder, statErr := os.Lstat(filepath.Join(u.dir, name))
+	if err = cmp.Or(err, statErr); err != nil || looksLike(path, folder) {
+		return err
+	}
+	return dress(path, folder)
+}
+
+func (u *update) file(name string, entry fs.DirEntry) error {
+	file, err := entry.Info()
+	switch path := filepath.Join(u.masks, name); {
+	case err != nil:
+		return err
+	case u.isNew:
+		return write(path, file)
+	case !fits(path, file) || slices.Contains(u.replaced, name):
+		u.changed = true
+		spare := filepath.Join(filepath.Dir(u.masks), spareName) // a mask that is half made would show zeros
+		if err := cmp.Or(os.RemoveAll(spare), write(spare, file)); err != nil {
+			return err
+		}
+		return os.Rename(spare, path)
+	}
+	return nil
 }
 
 func fits(path string, file fs.FileInfo) bool {

@@ -94,7 +94,7 @@ func Folder(dir string, given Given) (App, error) {
 		return App{}, err
 	}
 	if found.Static != "" {
-		found.Exclude = append(found.Exclude, "/tidewell.toml") // which may hold variables
+		found.Exclude = append(found.Exclude, "/tidewell.toml", "*.env") // which may hold variables
 	}
 	return found, found.Plan.Check()
 }
