@@ -153,27 +153,17 @@ func (p *Pager) Bequeath(fd int) error {
 	return context.Cause(p.ctx)
 }
 
-// findCopies leaves out the inherited pages, which alone count as loaded so far.
-func (p *Pager) findCopies() {
-	c, originals := &p.tree.copies, p.stores[:len(p.originals)]
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.found = true
-	markCommon(originals)
-	for _, st := range originals {
-		for i := range st.common {
-			st.common[i].And(^st.unmarked[i].Load())
-		}
-	}
-}
-
 // loadBequest reads on while the parent is being made. Nothing else can touch its memory yet.
 func (p *Pager) loadBequest(booking *pace.Booking) {
 	b := p.bequest
 	defer close(b.loaded)
 	var meanwhile sync.WaitGroup
 	defer meanwhile.Wait()
-	meanwhile.Go(p.findCopies)
+	meanwhile.Go(func() { // before the heirs load pages of their own
+		p.tree.copies.mu.Lock()
+		defer p.tree.copies.mu.Unlock()
+		p.tree.findCommon()
+	})
 	p.fail(p.explain(p.image.Load(p.ctx, pace.WorkingSet, b.wants, func(_ int, page uint64, content []byte) error {
 		select {
 		case <-b.opened:

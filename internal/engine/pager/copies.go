@@ -61,10 +61,7 @@ func (t *tree) makeRoom(pages int) error {
 		return nil
 	}
 	defer c.reckonAt.Store(installed)
-	if !c.found {
-		c.found = true
-		markCommon(p.stores[:len(p.originals)])
-	}
+	t.findCommon()
 	wanted := t.wantedPages()
 	if c.recent = max(c.recent, wanted); wanted <= c.allowed {
 		return nil
@@ -138,16 +135,26 @@ func (s *space) commonSets() map[int32]int64 {
 	return sets
 }
 
-// markCommon finds the pages that have the same block at the same address in two of the stores.
-func markCommon(stores []*store) {
+// findCommon marks, once, the pages that have the same block at the same address in two of the originals.
+// Those that a heir inherits, which alone count as loaded so far, are its parent's and no copies. It needs copies.mu.
+func (t *tree) findCommon() {
+	if t.copies.found {
+		return
+	}
+	t.copies.found = true
 	type run struct {
 		store *store
 		shift uint64 // from page to block
 		pageRange
 	}
 	var runs []run
-	for _, st := range stores {
-		for _, e := range st.Extents {
+	for i, o := range t.pager.originals {
+		st := t.pager.stores[i]
+		own := st.within(allPages)
+		if o.inherits {
+			own = st.outside(st.unmarked, allPages)
+		}
+		for e := range own {
 			runs = append(runs, run{st, uint64(e.ID) - e.Page, between(e.Page, e.End())})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -154,4 +155,22 @@ func TestATreeWhoseWorkingSetIsMostOfItIsLoadedWholeHoweverLongThatTakes(t *test
 	s.Sleep()
 	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin = time.Nanosecond }))
 	require.True(t, s.Pager.IsWhole())
+}
+
+// Only a parent's own children inherit its pages.
+func TestAGrandchildsCopyIsAllowedForBesideInheritedPages(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("share", 0, 0)
+	s.do("share", 0, 0)
+	s.Sleep()
+	s.MemoryBytes = heapMegabytes * megabyte * 3 / 2
+	var allowed atomic.Int64
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+		withinAnHour(o)
+		o.Allow = func(extraBytes int64) error { allowed.Store(extraBytes); return nil }
+	}))
+	require.True(t, s.Pager.IsWhole())
+	require.InDelta(t, s.privateMegabytes()-heapMegabytes, allowed.Load()/megabyte, heapMegabytes/4)
+	s.do("scan", 0, heapPages)
 }
