@@ -153,9 +153,24 @@ func flipBits(t *testing.T, path string, pick func(content []byte) []int) (flipp
 	return len(offsets)
 }
 
-// inBallast picks an offset in every 256 KiB of the tally app's ballast, at least. Packed, a page of it is
-// under 700 bytes: a long run of tokens that each repeat a word, and soon after them that word.
+// inBallast picks an offset in every 256 KiB of the tally app's ballast.
 func inBallast(content []byte) (offsets []int) {
+	const gap = 256 << 10
+	words := bytes.Repeat([]byte("BALLAST."), 64)
+	for at := 0; at < len(content); at += gap {
+		found := bytes.Index(content[at:], words)
+		if found < 0 {
+			break
+		}
+		at += found
+		offsets = append(offsets, at)
+	}
+	return offsets
+}
+
+// inPackedBallast is inBallast for an image's layer. Packed, a page of it is
+// under 700 bytes: a long run of tokens that each repeat a word, and soon after them that word.
+func inPackedBallast(content []byte) (offsets []int) {
 	const gap, near = 32 << 10, 256
 	repeats, word := bytes.Repeat([]byte{0xff}, 64), regexp.MustCompile(`BALL|LAST|ST\.B`)
 	for at := 0; at < len(content); at += len(repeats) {

@@ -33,7 +33,7 @@ func lateDamage(t *testing.T, c *harness.Cluster, part app.Part) (a *tenant, bef
 	home.Kill() // or its compaction could move the pages meanwhile
 	flipped := 0
 	for _, layer := range glob(t, a.imageDir(home), string(part), "*.layer") {
-		flipped += flipBits(t, layer, inBallast)
+		flipped += flipBits(t, layer, inPackedBallast)
 	}
 	require.Positive(t, flipped)
 	a.Restart(home)

@@ -51,7 +51,7 @@ func TestReadsThatHangOnTheHome(t *testing.T) {
 	for _, step := range []string{"image.read", "volume.read"} {
 		t.Run(step, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t)
+			c := harness.Start(t, harness.Options{Faults: true, Env: harness.Paged}) // or an awake stack reads no image
 			home, via := c.Nodes[0], c.Nodes[1]
 			a := deployTenant(t, c, "tally", home)
 			a.loadBallast()

@@ -26,7 +26,7 @@ func wakeWholeWithDamage(t *testing.T, c *harness.Cluster, hasStandby bool) (a *
 	for _, layer := range glob(t, a.imageDir(home), string(app.Web), "*.layer") {
 		content, err := os.ReadFile(layer)
 		require.NoError(t, err)
-		sound[layer], flipped = content, flipped+flipBits(t, layer, inBallast)
+		sound[layer], flipped = content, flipped+flipBits(t, layer, inPackedBallast)
 	}
 	require.Positive(t, flipped)
 	a.Restart(home)
