@@ -85,6 +85,7 @@ type Host struct {
 	builds    sync.Map       // an app's name to a channel that the end of its build closes
 	formats   sync.Map       // that of saved keys to its last formatTrial
 	outbound  egress.Options // what all stacks' gateways share
+	pagesAll  bool           // set by tests: no part is loaded whole
 }
 
 // New prepares a host.

@@ -69,7 +69,7 @@ func (in *Instance) beginRebuild(name app.Part, sealed SealedPart, wholeWithin t
 
 // rebuildAhead rebuilds a part that nothing has asked for yet. The caller holds mu.
 func (in *Instance) rebuildAhead(name app.Part, p *part) {
-	r := in.beginRebuild(name, p.sealed, wholeWithin(name))
+	r := in.beginRebuild(name, p.sealed, in.host.wholeWithin(name))
 	p.ahead = r
 	in.spawn(func() {
 		select {
@@ -163,9 +163,9 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 
 // wholeWithin is how long a wake may take to load a part whole. Nobody knows what an app's request will touch,
 // but a query or a key is a few dozen pages. See journal/design/whole-restores.md.
-func wholeWithin(name app.Part) time.Duration {
+func (h *Host) wholeWithin(name app.Part) time.Duration {
 	switch {
-	case failpoint.Paged():
+	case h.pagesAll || failpoint.Paged():
 		return 0
 	case name == app.Web:
 		return 100 * time.Millisecond
@@ -236,7 +236,7 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 		r = nil
 	}
 	if r == nil {
-		r = s.beginRebuild(wholeWithin(s.name))
+		r = s.beginRebuild(s.in.host.wholeWithin(s.name))
 	}
 	err := s.resume(ctx, r, spent, called)
 	if errors.Is(err, pager.ErrNotWhole) {

@@ -19,7 +19,7 @@ func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
 	for name, idles := range map[string]bool{"at once": false, "after idle work": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := puppetStack(t, Options{})
+			s := pagedStack(t)
 			s.eval(fill)
 			var answer string
 			if idles {
@@ -39,7 +39,7 @@ func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
 
 func TestAFirstWakeKnowsWhatANewSessionNeeds(t *testing.T) {
 	t.Parallel()
-	s := puppetStack(t, Options{})
+	s := pagedStack(t)
 	require.NoError(t, s.Ensure(s.context(), app.DB))
 	s.untilSurveyed(app.DB, func() {})
 	require.Empty(t, s.pids("postgres: app"), "the rehearsal is over")
@@ -76,6 +76,13 @@ func (s *testStack) untilSurveyed(name app.Part, request func()) {
 		defer s.sleepMu.Unlock()
 		return !study.used.Load()
 	})
+}
+
+// pagedStack is for tests that count faults, of which a whole wake has none.
+func pagedStack(t *testing.T) *testStack {
+	s := puppetStack(t, Options{})
+	s.host.pagesAll = true
+	return s
 }
 
 func (s *testStack) faults(name app.Part) int64 {

@@ -131,7 +131,14 @@ var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Rest
 // requirePromises injects each kind of fault at least once, and goes on until the tested promises have had cases.
 func requirePromises(t *testing.T, flags, kinds string, tested ...string) {
 	t.Helper()
-	r := newRun(t, harness.Binary(t, false), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --duration 1h --faults "+kinds+" "+flags)
+	requirePromisesWith(t, nil, flags, kinds, tested...)
+}
+
+// requirePromisesWith takes variables that only a build with the faults tag knows.
+func requirePromisesWith(t *testing.T, env []string, flags, kinds string, tested ...string) {
+	t.Helper()
+	r := newRun(t, harness.Binary(t, env != nil), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --duration 1h --faults "+kinds+" "+flags)
+	r.Env = append(os.Environ(), env...)
 	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")), tested)
 	t.Log(output)
 	require.NotContains(t, output, "the run failed", "a node crashed, or a stack stayed away")
@@ -177,7 +184,7 @@ func TestShippedBinaryHasNoSwitches(t *testing.T) {
 	for _, faultsBuild := range []bool{false, true} {
 		program, err := os.ReadFile(harness.Binary(t, faultsBuild))
 		require.NoError(t, err)
-		for _, variable := range []string{"TIDEWELL_SABOTAGE", "TIDEWELL_FAILPOINTS"} {
+		for _, variable := range []string{"TIDEWELL_SABOTAGE", "TIDEWELL_FAILPOINTS", "TIDEWELL_PAGED"} {
 			require.Equal(t, faultsBuild, bytes.Contains(program, []byte(variable)), fmt.Sprint(variable, " with the faults tag: ", faultsBuild))
 		}
 	}

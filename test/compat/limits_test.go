@@ -72,10 +72,10 @@ for _ in range(4):
 os.wait()
 `
 
-func deployCrew(t *testing.T, program, memory string) deployed {
+func deployCrew(t *testing.T, c *harness.Cluster, program, memory string) deployed {
 	dir := harness.TempDir(t)
 	harness.WriteFiles(t, dir, map[string]string{"Procfile": "web: /usr/bin/python3 server.py\n", "server.py": program})
-	return deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "crew", dir, "--memory", memory)
+	return deploy(t, c, "crew", dir, "--memory", memory)
 }
 
 // crew returns the server's processes.
@@ -88,7 +88,11 @@ func (d deployed) crew() []int {
 
 func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
 	t.Parallel()
-	d := deployCrew(t, crew, "160M")
+	bothWays(t, 1, workersStillFit)
+}
+
+func workersStillFit(t *testing.T, c *harness.Cluster) {
+	d := deployCrew(t, c, crew, "160M")
 	for range 2 {
 		d.sleep()
 		workers := map[string]bool{d.wake("/").Body: true}
@@ -105,7 +109,7 @@ func TestWorkersThatFitByTheirSharingStillFitAfterAWake(t *testing.T) {
 
 func TestWorkersWhoseCopiesWouldFillTheNodeSleepByACleanStop(t *testing.T) {
 	t.Parallel()
-	d := deployCrew(t, strings.Replace(crew, "range(4)", "range(16)", 1), "160M")
+	d := deployCrew(t, harness.Start(t, harness.Options{Nodes: 1}), strings.Replace(crew, "range(4)", "range(16)", 1), "160M")
 	d.Eventually("all workers are forked", func() bool { return len(d.crew()) == 17 }) // the first one ends the deploy
 	d.Tidewell("sleep", d.name)
 	require.Contains(t, d.Status(d.name).Details[app.Web].Note, "a copy each")

@@ -130,11 +130,12 @@ func TestLongSleeps(t *testing.T) {
 }
 
 func TestVisitsRaceManySleeps(t *testing.T) {
-	c := harness.Start(t, harness.Options{})
-	for _, p := range everything {
-		t.Run(p.name, func(t *testing.T) {
-			t.Parallel()
-			race(t, c.With(t), p, 30)
-		})
-	}
+	bothWays(t, 3, func(t *testing.T, c *harness.Cluster) {
+		for _, p := range everything {
+			t.Run(p.name, func(t *testing.T) {
+				t.Parallel()
+				race(t, c.With(t), p, 30)
+			})
+		}
+	})
 }

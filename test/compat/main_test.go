@@ -41,6 +41,16 @@ type use func(send sender)
 // sender makes one request, which must succeed.
 type sender func(method, path, body string, header ...string) harness.Reply
 
+// bothWays runs a test on a cluster that loads small parts whole, and on one that pages them as it would large ones.
+func bothWays(t *testing.T, nodes int, test func(*testing.T, *harness.Cluster)) {
+	for name, opts := range map[string]harness.Options{"whole": {Nodes: nodes}, "paged": {Nodes: nodes, Faults: true, Env: harness.Paged}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, harness.Start(t, opts))
+		})
+	}
+}
+
 // run installs or builds something for a test.
 func run(t *testing.T, dir string, argv ...string) {
 	t.Helper()

@@ -52,5 +52,5 @@ func race(t *testing.T, c *harness.Cluster, p program, wakes int) {
 
 func TestVisitsRaceSleeps(t *testing.T) {
 	t.Parallel()
-	race(t, harness.Start(t, harness.Options{}), node, 3)
+	bothWays(t, 3, func(t *testing.T, c *harness.Cluster) { race(t, c, node, 3) })
 }

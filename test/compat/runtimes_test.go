@@ -84,11 +84,12 @@ func runtime(name string, workers int, folder func(t *testing.T, name string) st
 
 func TestLightRuntimes(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{})
-	for _, p := range []program{node, gunicorn, asyncio, sqlite, golang} {
-		t.Run(p.name, func(t *testing.T) {
-			t.Parallel()
-			cycle(t, c.With(t), p, 3, 0)
-		})
-	}
+	bothWays(t, 3, func(t *testing.T, c *harness.Cluster) {
+		for _, p := range []program{node, gunicorn, asyncio, sqlite, golang} {
+			t.Run(p.name, func(t *testing.T) {
+				t.Parallel()
+				cycle(t, c.With(t), p, 3, 0)
+			})
+		}
+	})
 }

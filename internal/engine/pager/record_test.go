@@ -1,6 +1,7 @@
 package pager_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,7 +14,16 @@ import (
 
 func TestRecordedWakesCanBeReplayed(t *testing.T) {
 	t.Parallel()
-	const wakes, routePages = 3, 200 // a denser route comes in windows, and takes more wakes to learn
+	// A denser route comes in windows, and takes more wakes to learn.
+	for routePages, wakes := range map[int]int{200: 3, 400: 5} {
+		t.Run(strconv.Itoa(routePages), func(t *testing.T) {
+			t.Parallel()
+			recordAndReplay(t, routePages, wakes)
+		})
+	}
+}
+
+func recordAndReplay(t *testing.T, routePages, wakes int) {
 	s, folder := bootHeap(t), t.TempDir()
 	s.Sleep()
 	for range wakes {
@@ -27,7 +37,7 @@ func TestRecordedWakesCanBeReplayed(t *testing.T) {
 	traces, err := trace.Read(folder + "/app")
 	require.NoError(t, err)
 	require.Len(t, traces, wakes)
-	require.InDelta(t, routePages, len(traces[wakes-1].Faults), routePages/10, "nothing is read ahead")
+	require.InDelta(t, routePages, len(traces[wakes-1].Faults), float64(routePages)/10, "nothing is read ahead")
 
 	costs, best := replay.Run(traces, "present", replay.Machines["quiet"]), replay.Run(traces, "hindsight", replay.Machines["quiet"])
 	require.Less(t, costs[wakes-1].First, costs[0].First/4, "the route is learned")
@@ -36,6 +46,6 @@ func TestRecordedWakesCanBeReplayed(t *testing.T) {
 	}
 	var report strings.Builder
 	require.NoError(t, replay.Report(&report, []string{folder}, "app", replay.Machines["storm"]))
-	require.Regexp(t, `present +3 `, report.String())
+	require.Regexp(t, `present +`+strconv.Itoa(wakes)+` `, report.String())
 	require.ErrorContains(t, replay.Report(&report, []string{folder}, "db", replay.Machines["storm"]), "has no traces of the db")
 }
