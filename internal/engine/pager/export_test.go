@@ -14,6 +14,7 @@ func (p *Pager) WatchForever() {
 	p.watch.mu.Lock()
 	defer p.watch.mu.Unlock()
 	p.watch.timer = time.NewTimer(time.Hour)
+	p.watch.stands.Store(true)
 }
 
 // TrialIsRead asks for the hot file's second half, and reports whether every page of it is installed or held back.

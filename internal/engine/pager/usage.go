@@ -21,6 +21,7 @@ type watch struct {
 	toMissBehind atomic.Int64  // faults on the second half of the hot file, until it is read
 	wantsBehind  chan struct{} // closed then
 	skipped      atomic.Int64  // nanoseconds, by tests
+	stands       atomic.Bool   // by tests: only skipped moves the clock
 	epoch        time.Time
 	holdOver     chan struct{} // closed, under mu, once nothing is held back any more
 
@@ -52,7 +53,12 @@ func (p *Pager) Resumed() {
 }
 
 // age returns how long ago the image was opened.
-func (w *watch) age() time.Duration { return time.Since(w.epoch) + time.Duration(w.skipped.Load()) }
+func (w *watch) age() time.Duration {
+	if w.stands.Load() {
+		return time.Duration(w.skipped.Load())
+	}
+	return time.Since(w.epoch) + time.Duration(w.skipped.Load())
+}
 
 // tick counts a fault that began at that time, and has just been read, into a burst.
 func (w *watch) tick(began time.Time) {
