@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"sort"
 	"sync"
@@ -21,8 +22,9 @@ const readers = 8
 type forecast struct {
 	mu sync.Mutex // guards the fields below, and the windows' waiters
 	policy.Forecast
-	windows    []*window
-	unreadable []policy.Range // windows that are not tried again, since each try may wait for a standby
+	skeletonPages int
+	windows       []*window
+	unreadable    []policy.Range // windows that are not tried again, since each try may wait for a standby
 }
 
 // window is the positions that one fault's thread is bringing in.
@@ -111,11 +113,31 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
 	}
+	if p.image.IsPacked(position) {
+		p.packedFaults.Add(1)
+		if st.forecast.skeletonPages == 0 {
+			st.forecast.skeletonPages = p.image.PackedPages()
+		}
+		if useSkeleton && st.forecast.SkeletonFault(st.forecast.skeletonPages, st.lacking(), q.Prices) {
+			p.tasks.Go(func() { _ = p.streamWants(pace.Likely, s, at.object, p.skeletonOf(st, at.limit)) })
+		}
+	}
 	if advice.Window.Size() > 0 && !slices.ContainsFunc(st.forecast.unreadable, advice.Window.Overlaps) {
 		w = &window{Range: advice.Window}
 		st.forecast.windows = append(st.forecast.windows, w)
 	}
 	return w, false
+}
+
+var useSkeleton = os.Getenv("TIDEWELL_SKELETON") != ""
+
+func (p *Pager) skeletonOf(st *store, r pageRange) (wants []image.Want) {
+	for e := range st.pending(r) {
+		for part := range p.image.Packed(e) {
+			wants = append(wants, image.Want{Extent: part})
+		}
+	}
+	return wants
 }
 
 var restClasses = map[policy.Rest]pace.Class{policy.Gently: pace.Load, policy.Now: pace.Likely}
