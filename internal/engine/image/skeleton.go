@@ -10,34 +10,23 @@ func (img *Image) IsPacked(at int) bool {
 	return size < blockBytes
 }
 
-// PackedPages returns the size of the skeleton.
-func (img *Image) PackedPages() (pages int) {
-	for _, x := range img.placement.indexes {
-		for _, entry := range x.sizes {
-			if entry < blockBytes {
-				pages++
-			}
-		}
-	}
-	return pages
-}
-
-// Packed yields the parts of an extent that are of the skeleton.
-func (img *Image) Packed(e Extent) iter.Seq[Extent] {
-	return func(yield func(Extent) bool) {
+// Packed yields the parts of an extent that are of the skeleton, each with its bytes on the disk.
+func (img *Image) Packed(e Extent) iter.Seq2[Extent, int] {
+	return func(yield func(Extent, int) bool) {
 		for part, at := range img.Positions(e) {
 			x := &img.placement.indexes[position(at).layer()]
-			c, first := x.seek(position(at).slot()), part.Page
+			c, first, bytes := x.seek(position(at).slot()), part.Page, 0
 			for page := part.Page; page <= part.End(); page++ {
 				if page < part.End() {
 					if _, size := x.next(&c); size < blockBytes {
+						bytes += size
 						continue
 					}
 				}
-				if first < page && !yield(part.Clip(first, page)) {
+				if first < page && !yield(part.Clip(first, page), bytes) {
 					return
 				}
-				first = page + 1
+				first, bytes = page+1, 0
 			}
 		}
 	}

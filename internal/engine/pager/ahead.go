@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"sort"
 	"sync"
@@ -20,11 +19,12 @@ const readers = 8
 
 // forecast is a store's policy.Forecast.
 type forecast struct {
+	skeleton sync.Mutex // held while that is weighed or loaded
+
 	mu sync.Mutex // guards the fields below, and the windows' waiters
 	policy.Forecast
-	skeletonPages int
-	windows       []*window
-	unreadable    []policy.Range // windows that are not tried again, since each try may wait for a standby
+	windows    []*window
+	unreadable []policy.Range // windows that are not tried again, since each try may wait for a standby
 }
 
 // window is the positions that one fault's thread is bringing in.
@@ -113,13 +113,9 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
 	}
-	if p.image.IsPacked(position) {
-		p.packedFaults.Add(1)
-		if st.forecast.skeletonPages == 0 {
-			st.forecast.skeletonPages = p.image.PackedPages()
-		}
-		if useSkeleton && st.forecast.SkeletonFault(st.forecast.skeletonPages, st.lacking(), q.Prices) {
-			p.tasks.Go(func() { _ = p.streamWants(pace.Likely, s, at.object, p.skeletonOf(st, at.limit)) })
+	if useSkeleton && p.image.IsPacked(position) {
+		if within := st.forecast.SkeletonFault(q.Prices); within > 0 {
+			p.tasks.Go(func() { s.installSkeleton(at, within) })
 		}
 	}
 	if advice.Window.Size() > 0 && !slices.ContainsFunc(st.forecast.unreadable, advice.Window.Overlaps) {
@@ -127,17 +123,6 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 		st.forecast.windows = append(st.forecast.windows, w)
 	}
 	return w, false
-}
-
-var useSkeleton = os.Getenv("TIDEWELL_SKELETON") != ""
-
-func (p *Pager) skeletonOf(st *store, r pageRange) (wants []image.Want) {
-	for e := range st.pending(r) {
-		for part := range p.image.Packed(e) {
-			wants = append(wants, image.Want{Extent: part})
-		}
-	}
-	return wants
 }
 
 var restClasses = map[policy.Rest]pace.Class{policy.Gently: pace.Load, policy.Now: pace.Likely}

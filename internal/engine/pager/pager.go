@@ -89,7 +89,7 @@ type Pager struct {
 	budget                                     urgent.Budget
 	serving                                    atomic.Int32 // workers
 	faults, heldFaults, zeroFaults, faultNanos atomic.Int64
-	packedFaults, slowFaults                   atomic.Int64
+	slowFaults                                 atomic.Int64
 }
 
 // original is a space that the image describes.
@@ -260,7 +260,7 @@ func (p *Pager) Err() error {
 // Stats returns the counters.
 func (p *Pager) Stats() Stats {
 	return Stats{
-		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(), SlowFaults: p.packedFaults.Load(),
+		Faults: p.faults.Load(), HeldFaults: p.heldFaults.Load(), ZeroFaults: p.zeroFaults.Load(), SlowFaults: p.slowFaults.Load(),
 		FaultTime: time.Duration(p.faultNanos.Load()), WorkingSetBytes: p.workingSetBytes, BytesRead: p.image.BytesRead(),
 	}
 }

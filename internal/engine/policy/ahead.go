@@ -75,16 +75,14 @@ const (
 //
 // The zero value is ready. It is not safe for concurrent use.
 type Forecast struct {
-	last   time.Duration
-	faults int // of this burst
-	ranges map[Range]tally
-	recent [recentFaults]Range // what they brought
+	last           time.Duration
+	faults         int  // of this burst
+	skeletonFaults uint // among those
+	ranges         map[Range]tally
+	recent         [recentFaults]Range // what they brought
 
 	lost, lostAwake float64 // by the faults of this burst; by those since the wake has settled
 	advised         Rest
-
-	skeletonFaults int // of this burst
-	hasSkeleton    bool
 }
 
 // tally counts the faults in a range, and in its busiest quarter, which says nothing about the other three.
@@ -93,8 +91,7 @@ type tally struct{ all, worst int }
 // Fault notes a fault at a position, that long after the wake. The process lacks that many pages.
 func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > p.pause {
-		f.skeletonFaults = 0
-		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[Range]tally{}, [recentFaults]Range{}
+		f.faults, f.skeletonFaults, f.lost, f.ranges, f.recent = 0, 0, 0, map[Range]tally{}, [recentFaults]Range{}
 	}
 	f.faults, f.last = f.faults+1, at
 	toCome, densities := min(max(float64(f.faults)/routineFaults, 1), horizon), f.count(position)
@@ -130,16 +127,6 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 		a.Rest, f.advised = Gently, Gently
 	}
 	return a
-}
-
-// SkeletonFault follows Fault if that was on one of the pages that pack, of which there are so many. It says, once, to load them all.
-func (f *Forecast) SkeletonFault(pages, lacking int, p Prices) bool {
-	f.skeletonFaults++
-	if f.hasSkeleton || f.advised == Now || !p.roomForAll || pages > lacking/2 || f.skeletonFaults <= routineFaults {
-		return false
-	}
-	f.hasSkeleton = 2*float64(f.skeletonFaults)*p.fault >= float64(pages)*p.streamed
-	return f.hasSkeleton
 }
 
 // count books a fault on the ranges of 4, 16, 64 and more pages that hold it, and returns the faults per page of each.

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"os"
 	"time"
 
 	"tidewell/internal/engine/image"
@@ -26,8 +25,6 @@ const (
 	pageLoadRequests = 8
 )
 
-var useLargeReads = os.Getenv("TIDEWELL_LARGE_READS") != ""
-
 // Prices are what paging costs at present, in microseconds.
 type Prices struct {
 	fault      float64       // that waits for the disk once
@@ -50,11 +47,9 @@ func PricesAt(node pace.Prices, waiting int, roomForAll bool) Prices {
 		crowd: max(float64(waiting)/pageLoadRequests, 1), roomForAll: roomForAll,
 		pause: time.Duration(min(1/(1-node.Pressure), mostScarcity) * float64(BurstPause)),
 	}
+	p.streamed = p.page + p.install/max(streamCores*(1-node.Pressure), 1)
 	if micros(node.Fault) > fullQueue*read {
 		p.free = freePages
-	} else if useLargeReads {
-		p.page = min(p.page, max(p.page/4, 1.6))
 	}
-	p.streamed = p.page + p.install/max(streamCores*(1-node.Pressure), 1)
 	return p
 }
