@@ -1,6 +1,6 @@
-# Towards one state machine for a stack's life
+# One state machine for a stack's life
 
-Topic: Data and ownership. What has left `stack`, what the simulation of planned steps found, and the rules that a rebuild must keep.
+Topic: Data and ownership. How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was.
 
 ## The problem
 
@@ -10,18 +10,16 @@ At `193cba1` `stack` was one object with 127 methods, a stack's phase was kept i
 |---|---|
 | 1. Put planned steps and their checks into the simulation, and fix what they find | Done |
 | 2. Move out what is no part of the life cycle | Done |
-| 3. Replace the search for a home by a pure `stack/home` | Not begun |
-| 4. Bring in a pure `stack/life`, with events in and effects out: visits, then claiming and sleeping, then leaving | Not begun |
-| 5. Change the seam to `host`, and have every seed replay | Not begun |
+| 3. Replace the search for a home by a pure `stack/home` | Done |
+| 4. Bring in a pure `stack/life`, with events in and effects out | Done |
+| 5. Change the seam to `host`, and have every seed replay | [Seeds replay](exact-replay.md). The seam is as it was |
 
 ## The seams
 
-- **`stack/verb`** has the verbs as procedures. They get in by a `Visit`, which has a `Purpose`, and ask for a sleep with an `Order`. Step 4 can keep all three types. The other way was to export the session, which would have tied the verbs to the flags that are to go.
+- **`stack/verb`** has the verbs as procedures. They get in by a `Visit`, which has a `Purpose`, and ask for a sleep with an `Order`. The other way was to export the session, which would have tied the verbs to the flags that were to go.
 - **`standby.Keeper`** prunes, copies and remembers the standby, under a lock of its own. It asks the life cycle two things: `HasLeft` and `IfAtRest`.
 - **What stayed:** `PassTo` and its receiver, since only the life cycle may take an epoch. They belong with leaving.
 - **The three waits on a silent node looked like one, and are not.** `peer.Silences` shares one count among callers who each have their own patience, from 100 ms. `WhileAnswering` lasts as long as the connection to a stream's *first hop*. Repair's watches the *goal*, since calls take no detour. Joined, either a detour would be cut or a dead goal waited for.
-
-No speed was measured for these steps. A wake takes the same calls and locks, but for one more check in `instanceFor`; a request's end takes one lock instead of two.
 
 ## What step 1 found
 
@@ -40,43 +38,61 @@ Each new check fails once a guard is out, in this many of 32 seeds: nothing runs
 Two alarms were the test's own: the fake kept the app's image over a deploy, and the check forgot an eviction that had ended before the build that it cut.
 
 **Not simulated:** repair itself (`drain` imitates it), the proxy and so the absence of refusals, backups, destroys, copies that fail on the network, and two nodes out of service at once.
-**What keeps a seed from replaying:** `math/rand` in `stayAwake` and `nextNonce`, walks over maps, and goroutines that the world does not release.
 
-## Rules that live only in the order of statements
+## The search
 
-**Claiming**
-- `offerBeforeBoot` and `AdmitWake` precede the claim, which spends the images. The claim names the revision that the offer saw.
+`home.Next(facts, tried)` has no state: each step is taken at most once, in a fixed order, and its refusal is a value. The wire is unchanged, and `refusalOf` translates at the edge.
+Whether this node has the images is read once, as before. Reading it at each step was simpler, but would have cost each takeover more calls to the disk.
+The steps before a claim (the offer to holders, the disk's door, memory) stayed a procedure, `prepareClaim`. They run on the receiver of a relay too, and never branch back.
+
+## The life
+
+| Choice | Taken | The other way, and why not |
+|---|---|---|
+| How transitions are written | An event only records. One function for each phase then derives what follows from the whole state | A handler for each pair of phase and event: 12 by 18 cells, and the old bugs were in pairs that nobody had thought of |
+| Deadlines | `reached(t)` tests a time and, if it has not come, makes it the deadline | A separate `Deadline` that repeats each condition, and can disagree with it |
+| Late results | One task is out at a time, and it has a number | Overlapping tasks. A cancelled look for jobs could then run beside a freeze, and a tear-down beside a save |
+| Several orders | One sleep answers all, with the greatest force and the earliest cutoff | A queue, as before. A stop then waited behind a sleep that waited for requests |
+| Grace | Rounds with a shared end, as before | A deadline for each visit is simpler. But a request that came late now often has over 10 s, and would have been cut off |
+| Three commits | One | Visits could not be moved without the sleep that they cancel, short of an adapter to throw away |
+
+What behaves otherwise:
+
+- An eviction waits for a verb with its door open. It used to fail and begin anew each 10 s, and to shut the door each half second for a guest that only `host` knew.
+- A verb that comes once the door has begun to shut waits for the next home. It used to enter, and undo the eviction.
+- An eviction whose caller has left is called off, unless its save has begun.
+- An awake stack that is idle has one timer, and none of the four goroutines that it had here. The watches run only while it is in use.
+
+The simulation's scripted tests and its default seeds passed on the first run of the new code, unchanged. Reading found one fault that they did not: a verb that was let in and dismissed in the same step had no context yet.
+
+**Cost,** in the simulation on a busy machine, three runs each. A wake and its sleep send 24 messages of the log before and after, and a wake takes 31 ms of simulated time in both.
+Letting one request in and out took 8.0 to 9.1 µs of processor time and 17 allocations, and takes 10.1 to 11.3 µs and 21: events and effects are boxed.
+
+## A stall is a phase
+
+An owner killed its parts after 10 s without a quorum, or 20 s without a commit. Safety never needed that, since nothing passes the gate or the log meanwhile.
+It served two other ends: open streams ended, and an owner whose own disk was at fault stopped holding requests. `Stalled` keeps both, and the parts too.
+
+- Refusing visits at once was wrong by reading: one that came in the second after the quorum's return would go to another replica, and boot the stack. So each waits as long as it would for a claim.
+- With a verb inside, or in a seal, the epoch still ends. A deploy must say whether its release was recorded, and only a later epoch settles that.
+- **Cost.** A home that is cut off and replaced keeps its copy's memory for up to 5 minutes, or until it hears of that.
+
+## Rules that still live in the order of statements
+
+- `prepareClaim` precedes the claim, which spends the images. The claim names the revision that the offer saw.
 - The instance starts *before* the claim is sent, so the two overlap. Nothing of it runs until `spend` returns.
-- `withdraw` precedes closing `claimed`: those who wait turn to other replicas next. A claim that was merely outdated is not withdrawn.
+- A claim is withdrawn before its task reports. One that was merely outdated is not withdrawn.
 - `serveRelay` proves that the disk answers before all else, or a node with a hung disk would answer pings for ever.
-- `Ask.Offered` says that every holder has declined. It is not set if one is leaving, and the replicas must be read after each wait.
-
-**Serving**
 - `ConfirmIfQuiet` comes before a part's start and after it. `settleSyncs` precedes the gate, and `calledOut` is set before that.
-- `mountVolume` spends first, and tests the session's context under the mount's lock. `abort` follows the end of that context.
-- `seclusion` reads `entries` and `users` in one instant. Every source of input must count, verbs too.
-- A user leaves all counts in one instant. A health check does not put sleep off.
-- A release that was not tried is noted under the lock that starts the instance.
-
-**Sleeping**
-- The turn in `Pace` is taken unfrozen, and idleness is tested again after it.
-- `NextWake` precedes the freeze, and so does closing idle connections. The volumes are flushed before the save and again after it. A failed flush ends the epoch unsealed.
-- Who cancels a save waits for its thaw. The thaw precedes the reopening. After `closeForSeal` nothing thaws, whatever becomes of the seal.
-- A save that finds no instance keeps one from starting until it is over.
-- The stack's own seal can end the tenure before the sleep hears of it. `endWithTenure` must take that for a sleep.
-- `tearDown` ends the tenure, aborts the mounts, and only then kills. It prunes and starts the copy while the session still bars the next wake.
-
-**Leaving**
-- The hand-over is noted before the eviction, under the lock that starts sessions. It lasts as long as the caller's context.
+- `mountVolume` spends first, and tests the epoch's context under the mount's lock. `TearDown` ends the tenure, aborts the mounts, and only then kills.
+- `NextWake` and the closing of idle connections precede the freeze. The volumes are flushed before the save and after it, and a failed flush ends the epoch unsealed.
 - A node that has left declines only after its copy, unless its disk alone is slow.
-- Requests are held last: after verbs, earlier requests and old versions have been waited for. Each wait behind a closed turnstile is an outage.
-- `giveUp` notes that the stack is away before it ends the session.
-- `Close` waits for a replica that is catching up before it evicts. `serveStopping` says no once `Close` has ended.
-- A destroy confirms before it proposes its seal, and a failed release is final only under a later epoch.
+- `Close` waits for a replica that is catching up before it evicts. A destroy confirms before it proposes its seal.
 
 ## Still weak
 
-- `verbs` in the turnstile and `guests` in `host` are two lists of who is inside. Step 4 should leave one, and give a visit a context, so that a build that has lost its stack stops at once.
+- `host` keeps its own list of guests, and `Spec` its callbacks. A visit now has a context that ends with its grace; once every verb runs on that, `EndGuests` can go. The seam was left while the wake behind it was being rebuilt.
+- `life` and `home` name no part, so several instances will touch only `epoch`, whose mounts and save go by role.
 - An eviction's [cutoff](../bugs/fixed/stop-outlasts-grace.md) does not shorten the clean stop of a part that cannot be captured, which comes after it.
 - A renewal that evicts is tried once, and fails beside any verb.
 - A sleep for memory skips a stack that its idle timer has found busy.

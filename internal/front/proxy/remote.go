@@ -62,8 +62,12 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	if delete(x.r.Header, hintedHeader); x.ask.Domain != "" {
 		x.r.Header[hintedHeader] = []string{x.ask.Domain}
 	}
-	x.offered = true
+	if x.streamed != nil { // it can be read only once, so it stays here until a home has let the request in
+		x.r.Header.Set("Expect", "100-continue")
+	}
 	resp, err := conn.Do(ctx, x.r, nil) // the home has gated it
+	delete(x.r.Header, "Expect")
+	x.bodySpent = err != nil || !resp.WithholdsBody()
 	if err != nil {
 		return err
 	}
@@ -84,6 +88,7 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	default:
 		return fmt.Errorf("the app's home reported the outcome %q", outcome)
 	}
+	resp.SendBody()
 	x.noteWake(resp.Header.Get(WakeHeader), resp.Header.Get(timingHeader))
 	return x.relay(ctx, resp)
 }

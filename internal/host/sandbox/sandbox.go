@@ -50,6 +50,7 @@ type Options struct {
 // Factory makes boxes.
 type Factory struct {
 	opts         Options
+	presence     *os.File // see announce
 	homeNet      *os.File
 	template     *os.File // a mount namespace with the system's folders, which each box repeats
 	templateRoot *os.File
@@ -71,7 +72,10 @@ func New(opts Options) (*Factory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("share: %w", err)
 	}
-	inOpt, links := findInOpt(opts.SharedDirs)
+	inOpt, links, err := findInOpt(opts.SharedDirs)
+	if err != nil {
+		return nil, fmt.Errorf("look for runtimes: %w", err)
+	}
 	shared = append(shared, inOpt...)
 	opts.HiddenDirs = realPaths(opts.HiddenDirs)
 	f := &Factory{
@@ -114,8 +118,11 @@ func New(opts Options) (*Factory, error) {
 	if f.shelf, err = newShelf(f.template, opts.NumbersDir); err != nil {
 		return nil, errors.Join(fmt.Errorf("make a place for sleeping apps' mounts: %w", err), f.Close())
 	}
-	if missed, err := f.regainNumbers(); missed > 0 {
-		opts.Logger.Info("some sleeping apps' read-only folders will have new device numbers", "folders", missed, "error", err)
+	var isAlone bool
+	if f.presence, isAlone = announce(); isAlone {
+		if missed, err := f.regainNumbers(); missed > 0 {
+			opts.Logger.Info("some sleeping apps' read-only folders will have new device numbers", "folders", missed, "error", err)
+		}
 	}
 	if err := f.etc.update(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy from /etc: %w", err), f.Close())
@@ -174,6 +181,7 @@ func (f *Factory) Close() error {
 		boxes.Go((<-f.ready).Close)
 	}
 	boxes.Wait()
+	_ = f.presence.Close()
 	return errors.Join(f.cgroups.close(), f.shelf.namespace.Close(), f.etc.to.Close(), f.templateRoot.Close(), f.template.Close(), f.homeNet.Close())
 }
 
@@ -219,8 +227,8 @@ type Box struct {
 	*Net
 	shares
 	factory *Factory
-	stack   string // or none
-	spare   chan *Cell
+	stack   string              // or none
+	spare   map[bool]chan *Cell // by Tenant.ShowLimits
 	files   files
 	// showing is held until a cell has its release's overlay, which the next copies from there.
 	showing sync.Mutex
@@ -231,7 +239,7 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make network namespace: %w", err)
 	}
-	box := &Box{Net: network, factory: f, spare: make(chan *Cell, cells)}
+	box := &Box{Net: network, factory: f, spare: map[bool]chan *Cell{true: make(chan *Cell, 1), false: make(chan *Cell, cells)}}
 	box.tenants = map[*Tenant]struct{}{}
 	if box.cgroup, err = f.cgroups.take(); err != nil {
 		box.Close()
@@ -243,21 +251,24 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 		return nil, err
 	}
 	box.files.views, box.files.releases = []*view{first}, map[*Cell]*release{}
-	for range cells {
-		cell, err := box.newCell("", box.cgroup)
+	for i := range cells {
+		isForApp := i == 0
+		cell, err := box.newCell("", isForApp, box.cgroup)
 		if err != nil {
 			box.Close()
 			return nil, err
 		}
-		box.spare <- cell
+		box.spare[isForApp] <- cell
 	}
 	return box, nil
 }
 
 // Close frees the box. Close the cells that were claimed first.
 func (b *Box) Close() {
-	for range len(b.spare) {
-		(<-b.spare).Close()
+	for _, spare := range b.spare {
+		for range len(spare) {
+			(<-spare).Close()
+		}
 	}
 	b.files.close()
 	b.shares.close()
