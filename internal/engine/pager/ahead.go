@@ -113,7 +113,7 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
 	}
-	if useSkeleton && p.image.IsPacked(position) {
+	if p.image.IsPacked(position) {
 		if within := st.forecast.SkeletonFault(q.Prices); within > 0 {
 			p.tasks.Go(func() { s.installSkeleton(at, within) })
 		}

@@ -1,14 +1,11 @@
 package pager
 
 import (
-	"os"
 	"time"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/pace"
 )
-
-var useSkeleton = os.Getenv("TIDEWELL_SKELETON") != ""
 
 // installSkeleton loads the pending pages that pack, if the node can within that time. What cannot be read stays pending.
 func (s *space) installSkeleton(at place, within time.Duration) {
