@@ -14,6 +14,7 @@ func (p *Pager) WatchForever() {
 	p.watch.mu.Lock()
 	defer p.watch.mu.Unlock()
 	p.watch.timer = time.NewTimer(time.Hour)
+	p.watch.stands.Store(true)
 }
 
 // TrialIsRead asks for the hot file's second half, and reports whether every page of it is installed or held back.
@@ -104,3 +105,6 @@ func (p *Pager) StreamRest() {
 	s := p.originals[0].space
 	p.tasks.Go(func() { s.installRest(pace.Likely, place{store: s.private, limit: allPages}) })
 }
+
+// IsWhole reports whether the tree was loaded before it ran.
+func (p *Pager) IsWhole() bool { return p.isWhole() }

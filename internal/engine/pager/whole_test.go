@@ -56,7 +56,7 @@ func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
 	} {
 		s.Sleep()
 		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { withinAnHour(o); adjust(o) }))
-		require.Equal(t, name == "all is well", s.Pager.PendingPages() == 0, name)
+		require.Equal(t, name == "all is well", s.Pager.IsWhole(), name)
 	}
 }
 
@@ -139,9 +139,20 @@ func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
 		}))
 		s.do("scan", 0, heapPages)
 		s.do("write", seed, 100)
+		require.True(t, s.Pager.IsWhole(), "only with sharing does it fit its limit")
 		require.Less(t, s.privateMegabytes(), heapMegabytes*5/4)
 		require.Less(t, s.bytesOfSleep(), 2*megabyte)
 	}
 	s.Wake()
 	s.do("scan", 0, heapPages)
+}
+
+func TestATreeWhoseWorkingSetIsMostOfItIsLoadedWholeHoweverLongThatTakes(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "heap"), "8")
+	s.do("scan", 0, 8*megabyte/image.PageSize)
+	require.NoError(t, s.Survey(t.Context()))
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin = time.Nanosecond }))
+	require.True(t, s.Pager.IsWhole())
 }
