@@ -40,9 +40,6 @@ func (p *Pager) EndBurst() {
 	p.watch.skipped.Add(int64(2 * policy.BurstPause))
 }
 
-// KeepBurst sets the clock back, so that no pause before the next fault ends the burst.
-func (p *Pager) KeepBurst() { p.watch.skipped.Add(-int64(time.Hour)) }
-
 // Settle stands for the end of a wake's first seconds.
 func (p *Pager) Settle() { p.watch.skipped.Add(int64(policy.Settled)) }
 

@@ -13,16 +13,10 @@ func TestFaultsOnPagesThatPackBringThoseAndLeaveTheData(t *testing.T) {
 	s := bootHeap(t)
 	s.do("thin", 0, skeleton)
 	s.cycleOffTheClock()
-	read := func(first, end int) {
-		for seed := first; seed < end; seed++ {
-			s.Pager.KeepBurst()
-			s.do("read", seed, 1)
-		}
-	}
-	read(0, 60)
+	s.do("read", 0, 60)
 	require.Greater(t, s.Pager.PendingPages(), heapPages*7/8)
 
-	read(60, 260)
+	s.do("read", 1, 200)
 	require.Eventually(t, func() bool { return s.Pager.PendingPages() <= heapPages-skeleton }, time.Minute, time.Millisecond)
 	require.Greater(t, s.Pager.PendingPages(), heapPages/3)
 	s.do("scan", 0, heapPages)
