@@ -42,6 +42,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have [replaced the shelf](faults-without-convoys.md). |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
+| Memory | [skeleton](design/skeleton.md) | Streaming the pages that pack cuts a large heap's longest chains of faults by two fifths; it has not been timed on a quiet machine. Stands: no, until it is. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
 | Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
