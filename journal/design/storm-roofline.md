@@ -32,14 +32,14 @@ The last two rows hold the faults as they are. Fewer faults would lower the floo
 
 - **The mixed storm is near its floor.** Its mean wake of 96 ms is 3 of routing, 15 of rebuild, 32 of pages, 8 of servers and timers, 23 of faults and 15 of running. Its pages need about 15 ms of the disk.
 - **The full-size storm is a chain.** Each of its seven wakes over 500 ms took 600 to 1,800 faults one after another, and had read only 36 to 70 MB by its answer. A fault took 0.27 ms to serve and about 0.13 more to reach and leave its worker, which is twice the floor.
-  Six requests on new routes touch about 1,000 records of random bytes, so with every pointer in place they would still need 190 ms. Loading instead is worse: twelve heaps are 4 s of the disk.
+  Six requests on new routes touch about 1,000 records of random bytes, so with every pointer in place they would still need 190 ms. [Loading the pointers](skeleton.md) was tried. Loading instead is worse: twelve heaps are 4 s of the disk.
 - **`variety` waits for what is not loaded whole.** Ruby with three workers over 128 MB of text was three of the slowest five, with 1,100 to 1,500 faults. The others were first wakes: a request of 8 ms to Node with 256 MB took 1,026 faults.
   In its slowest tenth the due timers take 100 ms, since they meet the first faults.
 
 ## Two leads
 
-**Node in `variety` does not collect at the wake.** [It had looked three times slower](../runs/cost-of-right-answers.md) than in `193cba1`. In 32 paired wakes on a busy machine it read 168 and 177 MB a wake against 171 and 156, and no wake read its heap for a small request.
-It took 12 to 16% more faults, 10 to 450 ms of the wait being its timers. With 11 s of idling before each sleep, four pairs showed no more faults. So the likely cause is its pool's 10 s timer, which `--quick` leaves to fall due in the sleep.
+**Node in `variety` shows no steady collection at the wake.** [It had looked three times slower](../runs/cost-of-right-answers.md) than in `193cba1`. In 32 paired wakes on a busy machine it read 168 and 177 MB a wake against 171 and 156. One first wake read 163 MB where its pair read 61, which may have been one.
+It took 12 to 16% more faults, 4 to 450 ms of the wait being its timers. With 11 s of idling before each sleep, four pairs showed no more faults. So the likely cause is its pool's 10 s timer, which `--quick` leaves to fall due in the sleep.
 That does not explain a factor of three. Those runs had three to five wakes of it, on unpaired routes.
 
 **The JVM's first wake** took 377 faults on the disk in `193cba1`, and 383 now, in one pair. Its timers took 49 ms on the quiet machine, with 128 MB, and 7 to 11 when it was loaded whole.
