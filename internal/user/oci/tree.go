@@ -38,7 +38,6 @@ type file struct {
 	header   *tar.Header
 	spooled  int64
 	children map[string]*file // nil unless it is a folder
-	archived string           // its first name in the output
 }
 
 func newTree(spool *os.File) *tree { return &tree{root: impliedFolder(), spool: spool} }
@@ -161,17 +160,23 @@ func (t *tree) lookUp(name string) (parent, f *file) {
 
 // folder finds a folder as a process inside the image would, through symbolic links, and may make it.
 func (t *tree) folder(dir string, create bool) (*file, error) {
-	trail, ahead := []*file{t.root}, strings.Split(dir, "/")
+	found, _, err := t.follow(dir, create)
+	return found, err
+}
+
+// follow is folder, and also returns the path that has no link in it.
+func (t *tree) follow(dir string, create bool) (*file, string, error) {
+	trail, names, ahead := []*file{t.root}, []string{"/"}, strings.Split(dir, "/")
 	for hops := 0; len(ahead) > 0; {
 		here, name := trail[len(trail)-1], ahead[0]
-		ahead = ahead[1:]
+		ahead, names = ahead[1:], append(names[:len(trail)], name)
 		switch next := here.children[name]; {
 		case name == "" || name == ".":
 		case name == "..":
 			trail = trail[:max(len(trail)-1, 1)]
 		case next == nil && create:
 			if t.implied++; len(trail) > bundle.MaxPathDepth || t.implied > bundle.MaxEntries {
-				return nil, fmt.Errorf("it leads over %d folders deep, or the image has over %d", bundle.MaxPathDepth, bundle.MaxEntries)
+				return nil, "", fmt.Errorf("it leads over %d folders deep, or the image has over %d", bundle.MaxPathDepth, bundle.MaxEntries)
 			}
 			here.children[name] = impliedFolder()
 			trail = append(trail, here.children[name])
@@ -183,10 +188,10 @@ func (t *tree) folder(dir string, create bool) (*file, error) {
 			}
 			ahead = append(strings.Split(next.header.Linkname, "/"), ahead...)
 		default:
-			return nil, fmt.Errorf("%.200q is not a folder", name)
+			return nil, "", fmt.Errorf("%.200q is not a folder", name)
 		}
 	}
-	return trail[len(trail)-1], nil
+	return trail[len(trail)-1], path.Join(names[:len(trail)]...), nil
 }
 
 // unlink turns a top folder that is a link into a folder of links, as a sandbox mounts on it and follows no link of a tenant's.
@@ -206,12 +211,14 @@ func (t *tree) unlink(name string) {
 }
 
 // write archives the tree, each folder before its files and each file before its other names.
-func (t *tree) write(archive *tar.Writer) error { return t.writeFolder(archive, "./", t.root) }
+func (t *tree) write(archive *tar.Writer) error {
+	return t.writeFolder(archive, "./", t.root, map[*file]string{})
+}
 
-func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error {
+func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file, firstNames map[*file]string) error {
 	for _, name := range slices.Sorted(maps.Keys(folder.children)) {
 		f := folder.children[name]
-		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: f.archived, Format: tar.FormatPAX}
+		header := &tar.Header{Name: dir + name, Typeflag: tar.TypeLink, Linkname: firstNames[f], Format: tar.FormatPAX}
 		if err := bundle.CheckPath(path.Clean(header.Name)); err != nil { // links can make it longer than it was
 			return fmt.Errorf("%.200q: %w", header.Name, err)
 		}
@@ -220,8 +227,8 @@ func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error 
 		default:
 			continue // devices and pipes, which a release does not keep
 		}
-		if f.archived == "" {
-			f.archived = header.Name
+		if firstNames[f] == "" {
+			firstNames[f] = header.Name
 			header.Typeflag, header.Linkname, header.Size = f.header.Typeflag, f.header.Linkname, f.header.Size
 			header.Mode, header.ModTime = f.header.Mode, f.header.ModTime
 		}
@@ -230,7 +237,7 @@ func (t *tree) writeFolder(archive *tar.Writer, dir string, folder *file) error 
 			_, err = io.Copy(archive, io.NewSectionReader(t.spool, f.spooled, header.Size))
 		}
 		if err == nil {
-			err = t.writeFolder(archive, header.Name+"/", f)
+			err = t.writeFolder(archive, header.Name+"/", f, firstNames)
 		}
 		if err != nil {
 			return err
