@@ -79,6 +79,7 @@ type Host struct {
 	logs      *applog.Store
 	uids      *uids
 	prepared  prepared
+	standIns  standIns
 	kept      *kept.Store
 	mapped    mappedFiles
 	instances sync.Map       // app.ID to the *Instance that is not killed yet

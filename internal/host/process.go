@@ -147,6 +147,8 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 func (p *process) attachVolume(ctx context.Context) error {
 	if p.volume == "" {
 		return nil
+	} else if p.volume == app.DB {
+		p.trustExtensions() // while a wake waits for its claim
 	}
 	dir, err := p.in.spec.Volume(ctx, p.volume, p.in.uid)
 	if err != nil {
@@ -200,6 +202,9 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	if err := p.placeFiles(); err != nil {
 		return err
+	}
+	if p.source == string(app.Cache) {
+		p.hideCycleCounter()
 	}
 	if err := p.attachVolumeForStart(ctx); err != nil {
 		return err

@@ -139,6 +139,7 @@ func (in *Instance) tryDump(ctx context.Context, dump *bufio.Reader, settings []
 		return err
 	}
 	defer server.close()
+	server.trustExtensions()
 	if err := errors.Join(os.Chown(dir, in.uid, in.uid), server.cell.Attach(dir, sandbox.DataDir, true), server.offerPrepared(ctx)); err != nil {
 		return err
 	}

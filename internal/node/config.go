@@ -52,8 +52,9 @@ type Config struct {
 
 // Programs is the flags that say where the database and the cache are installed.
 type Programs struct {
-	PostgresBin string `type:"path" help:"Folder with postgres and initdb, if not in the usual place."`
-	RedisServer string `type:"path" help:"Path of redis-server, if not in the usual place."`
+	PostgresBin string   `type:"path" help:"Folder with postgres and initdb, if not in the usual place."`
+	RedisServer string   `type:"path" help:"Path of redis-server, if not in the usual place."`
+	Extensions  []string `default:"vector,postgis" placeholder:"NAME" help:"PostgreSQL extensions that apps may create where installed, beside the trusted ones (default: vector,postgis). Every database loads pg_stat_statements if it is listed."`
 }
 
 // Paths returns the flags as the host takes them.

@@ -96,11 +96,7 @@ func (l *Loader) defineOnAppsPath(ctx context.Context, statement string) error {
 	}
 	err = errors.New("only there does it find the = that it compares with")
 	if !trial.usesEquality || !unspelledEquality.MatchString(statement) {
-		var lend, takeBack string
-		for _, function := range trial.functions {
-			lend += "ALTER FUNCTION " + function + " SET search_path FROM CURRENT;"
-			takeBack += "ALTER FUNCTION " + function + " RESET search_path;"
-		}
+		lend, takeBack := lendPath(trial.functions)
 		err = l.conn.Exec(ctx, lend+noPath+statement+"\n;"+takeBack).Close()
 		if _, refused := verdict(err); !refused {
 			return err

@@ -32,6 +32,7 @@ func (p Programs) BackupStep(step ...string) Service {
 	env := baseEnv()
 	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+SystemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
+	env["PGSSLMODE"] = "disable"
 	env["CATALOG_VERSIONS"], env["COMPARISONS"] = catalogVersions, pgdump.ListComparisons
 	return Service{
 		User:   "app",

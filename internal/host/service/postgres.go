@@ -62,7 +62,8 @@ var postgresSettings = []string{
 // Postgres describes the database. Its first boot makes the cluster.
 // Unless a restore may be running, a boot removes what an interrupted one has left.
 func (p Programs) Postgres(diskBytes int64, mayBeRestoring bool) Service {
-	s := p.postgres("pg", PostgresPort, []string{maxWALSetting(diskBytes)})
+	s := p.postgres("pg", PostgresPort, slices.Concat([]string{maxWALSetting(diskBytes)}, tlsSettings))
+	s.Files = tlsFiles
 	s.Env = append(s.Env, fmt.Sprint("MAY_BE_RESTORING=", mayBeRestoring))
 	return s
 }
@@ -73,7 +74,7 @@ func (p Programs) PreparePostgres() Service { return p.postgres("prepared", 0, n
 // postgres describes the server of the cluster in a folder of the volume.
 func (p Programs) postgres(cluster string, port int, moreSettings []string) Service {
 	argv := []string{"/bin/sh", "-c", postgresBootScript, "boot", "-p", strconv.Itoa(port)}
-	for _, setting := range slices.Concat(postgresSettings, moreSettings) {
+	for _, setting := range slices.Concat(postgresSettings, p.preloadSettings(), moreSettings) {
 		argv = append(argv, "-c", setting)
 	}
 	env := baseEnv()

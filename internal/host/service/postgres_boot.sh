@@ -54,6 +54,26 @@ make_cluster() {
 		CREATE EXTENSION amcheck SCHEMA pg_catalog
 		GRANT EXECUTE ON FUNCTION verify_heapam, bt_index_check(regclass, boolean), bt_index_parent_check(regclass, boolean, boolean) TO app
 	SQL
+	# An extension's objects are the superuser's, but a dump holds the rows of its configuration tables, such as PostGIS's
+	# spatial_ref_sys, and the app loads it. As parts of amcheck, these two stay out of dumps too.
+	single new -F -j app <<-'SQL'
+		CREATE FUNCTION pg_catalog.tidewell_grant_extension() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+		DECLARE name text;
+		BEGIN
+			FOR name IN SELECT c.oid::regclass FROM pg_extension, pg_class c WHERE c.oid = ANY (extconfig) AND relowner = 'postgres'::regrole AND relkind <> 'S' LOOP
+				EXECUTE 'GRANT SELECT, INSERT, UPDATE, DELETE ON ' || name || ' TO app';
+			END LOOP;
+			FOR name IN SELECT c.oid::regclass FROM pg_extension, pg_class c WHERE c.oid = ANY (extconfig) AND relowner = 'postgres'::regrole AND relkind = 'S' LOOP
+				EXECUTE 'GRANT ALL ON SEQUENCE ' || name || ' TO app';
+			END LOOP;
+			FOR name IN SELECT oid::regprocedure FROM pg_proc WHERE proname = 'pg_stat_statements_reset' AND proowner = 'postgres'::regrole LOOP
+				EXECUTE 'GRANT EXECUTE ON FUNCTION ' || name || ' TO app';
+			END LOOP;
+		END $$;
+		CREATE EVENT TRIGGER tidewell_grant_extension ON ddl_command_end WHEN TAG IN ('CREATE EXTENSION', 'ALTER EXTENSION') EXECUTE FUNCTION tidewell_grant_extension();
+		ALTER EXTENSION amcheck ADD FUNCTION tidewell_grant_extension;
+		ALTER EXTENSION amcheck ADD EVENT TRIGGER tidewell_grant_extension;
+	SQL
 }
 
 # The copy gets a system identifier of its own, the first field of pg_control. Then

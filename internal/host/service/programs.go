@@ -22,6 +22,8 @@ type Programs struct {
 	PostgresBin string
 	// RedisServer is the path of redis-server.
 	RedisServer string
+	// Extensions are those that an app may create, beside the ones that PostgreSQL trusts.
+	Extensions []string
 }
 
 // Find fills in the programs that p leaves out, and checks the ones that it names.
