@@ -11,6 +11,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
 | Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
+| Data and ownership | [extensions](design/extensions.md) | A listed extension looks trusted inside the database's sandbox, and the server offers TLS although the default URL does not use it. |
 | Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
 | Data and ownership | [forked-histories](design/forked-histories.md) | Each log keeps a list of its reigns, so that two histories are told apart when they meet, and the one that loses is kept. |
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
