@@ -145,9 +145,10 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 }
 
 func (p *process) attachVolume(ctx context.Context) error {
-	if p.volume == "" {
+	switch p.volume {
+	case "":
 		return nil
-	} else if p.volume == app.DB {
+	case app.DB:
 		p.trustExtensions() // while a wake waits for its claim
 	}
 	dir, err := p.in.spec.Volume(ctx, p.volume, p.in.uid)
