@@ -48,11 +48,18 @@ func TestAStackGetsItsLostNameBackUnlessAnotherHasIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []app.ID{lost.ID}, nameless)
 	require.ErrorIs(t, desk.Repair.RestoreName(ctx, lost.ID), repair.ErrNameTaken)
+	requireWhole := func(id app.ID, want bool) {
+		got, err := desk.Repair.IsWhole(ctx, id)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+	requireWhole(lost.ID, true)
 
 	// The directory goes on naming the rival, as a shard does that has missed its end.
 	require.NoError(t, desk.Groups.Destroy(ctx, directory.GroupID(rival.ID)))
 	eventually(t, func(c *assert.CollectT) { require.NoError(c, desk.Repair.RestoreName(ctx, lost.ID)) })
 	requireOnly(nodes, lost)
+	requireWhole(rival.ID, false)
 	nameless, err = desk.Repair.FindNameless(ctx, nil)
 	require.NoError(t, err)
 	require.Empty(t, nameless)

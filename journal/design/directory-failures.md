@@ -26,8 +26,8 @@ list it. That is also the migration. If the quorum contradicts the hint first, t
 - **Static sites** are served with no claim, so they have a check of their own, on the state that a quorum has confirmed.
 - **Earlier releases** remove a domain without telling the stack. So hints are used only while every listed node, up or down, is at level 5. The shards got no new field, only new keys, so they still need no level.
 
-**Costs.** A removal needs the app's quorum, and an add or removal takes an epoch. Two replicas of an app that was given up with `destroy --lost`, cut off together with an entry, now serve its domains as they do its name.
-An app that a recovered shard has forgotten keeps its list, so a node with an old hint could send it one request before the quorum's answer. Hints are dropped when their shard's members change, which a recovery does.
+**Costs.** A removal needs the app's quorum, and an add or removal takes an epoch. A domain can also leave an app that is never told, and the first version then [answered wrongly](../bugs/fixed/hint-reaches-old-app.md).
+So a hint is kept for a second only, and an app with domains is given up only once its silent nodes are removed.
 
 ## Listings
 

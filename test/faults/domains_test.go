@@ -129,6 +129,7 @@ func TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack(t *testing.T) 
 	for _, n := range victims {
 		n.Kill()
 	}
+	ctx = c.Context() // the removal may have used up the last
 	var strays []func() harness.Reply
 	for _, n := range left {
 		require.Equal(t, "old", c.GetPatiently(n, kept, "/").Body, "through %s, which is new to the domain", n.Name)

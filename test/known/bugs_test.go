@@ -14,6 +14,7 @@ var bugs = []bug{
 	{"images/reaped_cmdline_boots.py", "reaped-stat-open-boots.md", slow},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", race},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", race},
+	{"load/pool_keeps_growing.py", "pool-grows.md", slow},
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", slow},
 	{"load/starved_entry_refuses_late.py", "late-refusals.md", race},
 	{"load/starved_home_boots.py", "starved-node-boots.md", race},

@@ -175,8 +175,9 @@ func TestAJoiningNodeServesAnIssuedCertificate(t *testing.T) {
 	restartAlone()
 	require.NoError(t, err)
 
-	// As for a name that this node has never served. While it reaches no other, nobody can give it the key.
+	// Expected to fail, as for a name that this node has never served: see journal/bugs/open/joining-node-speaks-no-tls.md.
 	require.NoError(t, os.RemoveAll(copies))
 	restartAlone()
+	require.Error(t, err, "the bug has gone: remove its known issue, and turn this test round")
 	require.ErrorContains(t, err, "remote error: tls")
 }

@@ -35,9 +35,6 @@ func (d *Directory) Abandoned(id app.ID) bool {
 // abandoned, or its shard has new members, as after a recovery. What was read before must be read again.
 func (d *Directory) Era(name string) uint64 { return d.eras[ShardOfName(name)].Load() }
 
-// EraOfKey is Era for any key.
-func (d *Directory) EraOfKey(key string) uint64 { return d.eras[shardOf(key)].Load() }
-
 func (d *Directory) noteAbandoned(e gossip.Entry) {
 	id := app.ID(strings.TrimPrefix(e.Key, abandonedKeyPrefix))
 	d.abandoned.Store(id, true)

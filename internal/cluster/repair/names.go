@@ -108,6 +108,13 @@ func heldByQuorum(replicas map[peer.ID]group.Standing) (newest wal.Members, ok b
 	return newest, len(newest.Voters) > 0 && newest.Quorum(func(id peer.ID) bool { _, held := replicas[id]; return held })
 }
 
+// IsWhole reports whether a quorum of a stack's replicas answers, named or not. It asks every node.
+func (r *Repairer) IsWhole(ctx context.Context, id app.ID) (bool, error) {
+	found, err := r.replicasOf(ctx, directory.GroupID(id))
+	_, whole := heldByQuorum(found.replicas[directory.GroupID(id)])
+	return whole && !r.Directory.Abandoned(id), err
+}
+
 // CheckName fails with ErrNameTaken if the stack's name belongs to another that may still exist.
 // Otherwise it returns the stack that the directory names, if any.
 func (r *Repairer) CheckName(ctx context.Context, id app.ID) (named app.ID, _ error) {

@@ -53,7 +53,11 @@ func (a *API) checkLost(ctx context.Context, entry directory.App, by caller) err
 	if known := a.summaries(ctx, []directory.App{entry})[entry.ID]; len(known.Replicas) > 0 {
 		replicas = known.Replicas // the directory may lag behind a move
 	}
-	var holders, awaited []peer.ID
+	hosts, err := a.domainsOf(ctx, entry.ID)
+	if err != nil {
+		return err
+	}
+	var holders, awaited, down []peer.ID
 	for _, id := range replicas {
 		asking, cancel := context.WithTimeout(ctx, summariesTimeout)
 		held, err := peer.Call[map[app.ID]summary](asking, a.peers, id, summariesCall, []app.ID{entry.ID})
@@ -63,13 +67,17 @@ func (a *API) checkLost(ctx context.Context, entry directory.App, by caller) err
 			holders = append(holders, id)
 		case err != nil && mayReturn(listed && node.Health == member.Up, a.Cluster.Members.Removed(id), by):
 			awaited = append(awaited, id)
+		case err != nil && len(hosts) > 0 && !a.Cluster.Members.Removed(id):
+			down = append(down, id) // it may only be cut off, and a stack serves its domains without the directory's quorum
 		}
 	}
 	switch name := entry.ID.Name(); {
 	case len(holders) > len(replicas)/2:
 		return failure(http.StatusConflict, "%s is not lost: destroy it without --lost", name)
-	case len(holders)+len(awaited) <= len(replicas)/2:
+	case len(holders)+len(awaited)+len(down) <= len(replicas)/2:
 		return ctx.Err()
+	case len(holders)+len(awaited) <= len(replicas)/2:
+		return failure(http.StatusConflict, "%s may still serve its domains on %v, if those are only cut off: bring them back, or switch them off and `tidewell remove` them", name, a.names(down))
 	case by.limited:
 		return failure(http.StatusConflict, "%s is not lost while the nodes %v may return: the operator can remove them, or destroy it", name, a.names(awaited))
 	default:

@@ -124,6 +124,13 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 		if named.ID == holder && holder != id {
 			return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s: remove it there first", host, holder.Name()), a.releaseDomain(ctx, id, host, a.Domains.Remove))
 		}
+		if named.ID != holder {
+			if whole, err := a.Cluster.Repair.IsWhole(ctx, holder); err != nil {
+				return err
+			} else if whole { // it would go on listing the domain
+				return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s, which has lost its name: see `tidewell recover --list`", host, holder.Name()), a.releaseDomain(ctx, id, host, a.Domains.Remove))
+			}
+		}
 		version = entry.Version
 	}
 }

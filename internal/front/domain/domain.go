@@ -59,8 +59,11 @@ func New(c *cluster.Cluster, stacks *stack.Manager, router *route.Router) *Keepe
 // Usable implements route.DomainHints. An earlier release checks no list, and removes a domain without telling the stack.
 func (k *Keeper) Usable() bool { return k.cluster.Members.Level() >= format.Five }
 
-// Era implements route.DomainHints.
-func (k *Keeper) Era(host string) uint64 { return k.cluster.Directory.EraOfKey(route.DomainKey(host)) }
+// Hint implements route.DomainHints.
+func (k *Keeper) Hint(ctx context.Context, host string) (app.ID, error) {
+	entry, err := k.cluster.Directory.Peek(ctx, route.DomainKey(host))
+	return app.ID(entry.Value), err
+}
 
 // List implements route.DomainHints.
 func (k *Keeper) List(id app.ID, host string) {

@@ -7,7 +7,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/front/route"
 )
 
 // A domain's door is the first replica of its app, as last noted. It is read beside the domain, so that an entry
@@ -18,8 +17,8 @@ const doorPatience = 2 * time.Millisecond
 
 func doorKey(host string) string { return "domain-door/" + host }
 
-// Hint implements route.DomainHints.
-func (k *Keeper) Hint(ctx context.Context, host string) (app.ID, peer.ID, error) {
+// HintWithDoor implements route.DomainHints.
+func (k *Keeper) HintWithDoor(ctx context.Context, host string) (app.ID, peer.ID, error) {
 	doors, owners := make(chan peer.ID, 1), make(chan app.ID, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(k.cluster.Context(), editTimeout)
@@ -31,8 +30,7 @@ func (k *Keeper) Hint(ctx context.Context, host string) (app.ID, peer.ID, error)
 			k.mendDoor(id, host, door)
 		}
 	}()
-	entry, err := k.cluster.Directory.Peek(ctx, route.DomainKey(host))
-	id := app.ID(entry.Value)
+	id, err := k.Hint(ctx, host)
 	if owners <- id; err != nil {
 		return "", 0, err
 	}

@@ -19,10 +19,10 @@ var ErrMoved = errors.New("the domain has left that app")
 type DomainHints interface {
 	// Usable reports whether the whole cluster keeps to that.
 	Usable() bool
-	// Hint returns whose a domain is, by any one copy of the directory, and its Target's Door.
-	Hint(ctx context.Context, host string) (_ app.ID, door peer.ID, _ error)
-	// Era is as directory.Era.
-	Era(host string) uint64
+	// Hint returns whose a domain is, by any one copy of the directory.
+	Hint(ctx context.Context, host string) (app.ID, error)
+	// HintWithDoor is Hint, and also returns the Target's Door.
+	HintWithDoor(ctx context.Context, host string) (_ app.ID, door peer.ID, _ error)
 	// List has a stack learn a domain that is its own.
 	List(id app.ID, host string)
 }
@@ -43,12 +43,14 @@ type Target struct {
 	read <-chan singleflight.Result
 }
 
-// Aim is Resolve, but does not wait for the directory's quorum if there is a hint.
+// Aim is Resolve, but does not wait for the directory's quorum if there is a hint. A hint is kept no longer than a lease:
+// a recovered shard may have forgotten a domain, and given it out again, with no word to the stack that lists it.
 func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 	host := CanonicalHost(hostHeader)
 	if _, own := r.ownName(host); own || r.hints == nil {
 		return r.Settle(ctx, host, Target{})
 	}
+	arrived := time.Now()
 	owner, known := r.domains.Get(host)
 	if known && owner.needsNoRenewal() || !validHost(host) || !r.hints.Usable() {
 		return r.Settle(ctx, host, Target{})
@@ -57,10 +59,10 @@ func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 		owner.renewing.Store(true)
 	}
 	read := r.readDomain(host)
-	if !known || owner.era != r.hints.Era(host) {
+	if !known || !owner.isFreshAt(arrived) {
 		select {
 		case hinted := <-r.hintDomain(host):
-			if owner = hinted.Val.(*domainOwner); hinted.Err != nil {
+			if owner = hinted.Val.(*domainOwner); hinted.Err != nil || !owner.isFreshAt(arrived) {
 				return r.Settle(ctx, host, Target{})
 			}
 		case <-ctx.Done():
@@ -76,7 +78,7 @@ func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 
 func (o *domainOwner) needsNoRenewal() bool {
 	age := time.Since(o.asked)
-	return age < DomainLease/2 || age < DomainLease && o.renewing.Load()
+	return !o.hinted && (age < DomainLease/2 || age < DomainLease && o.renewing.Load())
 }
 
 // Settle is Resolve for a domain whose hint the stack has not borne out. If it is that stack's all the same, the stack is told.
@@ -103,17 +105,20 @@ func (t Target) WhileLikely(ctx context.Context) (_ context.Context, stop func()
 	return ctx, func() { cancel(nil) }
 }
 
-// hintDomain keeps the hint with no lease, and never in place of one.
+// hintDomain keeps the hint, but not in place of a lease.
 func (r *Router) hintDomain(host string) <-chan singleflight.Result {
 	return r.domainHints.DoChan(host, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), domainReadTimeout)
 		defer cancel()
-		owner := &domainOwner{era: r.hints.Era(host)}
+		owner := &domainOwner{asked: time.Now(), hinted: true}
 		var err error
-		if owner.id, owner.door, err = r.hints.Hint(ctx, host); err == nil {
-			if kept, ok := r.domains.Peek(host); !ok || kept.era != owner.era {
-				r.domains.Add(host, owner)
-			}
+		if kept, ok := r.domains.Peek(host); ok && r.homes.Contains(kept.id.Name()) {
+			owner.id, err = r.hints.Hint(ctx, host)
+		} else {
+			owner.id, owner.door, err = r.hints.HintWithDoor(ctx, host)
+		}
+		if kept, ok := r.domains.Peek(host); err == nil && (!ok || !kept.isFreshAt(owner.asked)) {
+			r.domains.Add(host, owner)
 		}
 		return owner, err
 	})

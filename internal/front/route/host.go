@@ -72,12 +72,14 @@ func (r *Router) ownName(host string) (name string, ok bool) {
 }
 
 type domainOwner struct {
-	id       app.ID    // empty if the read found nobody, or failed
-	asked    time.Time // zero for a hint
-	era      uint64
+	id       app.ID // empty if the read found nobody, or failed
+	asked    time.Time
+	hinted   bool    // by one copy, which gives no lease
 	door     peer.ID // of a hint
 	renewing atomic.Bool
 }
+
+func (o *domainOwner) isFreshAt(moment time.Time) bool { return moment.Sub(o.asked) < DomainLease }
 
 // Resolve returns the name of the app that a Host header means. For a custom domain
 // it also returns the app's ID: a later app of the same name does not inherit it.
@@ -88,7 +90,7 @@ func (r *Router) Resolve(ctx context.Context, hostHeader string) (name string, i
 		return name, "", nil
 	}
 	arrived := time.Now()
-	if owner, known := r.domains.Get(host); known && arrived.Sub(owner.asked) < DomainLease {
+	if owner, known := r.domains.Get(host); known && !owner.hinted && owner.isFreshAt(arrived) {
 		if arrived.Sub(owner.asked) > DomainLease/2 && !owner.renewing.Swap(true) {
 			r.readDomain(host) // so that steady traffic never waits
 		}
@@ -103,7 +105,7 @@ func (r *Router) Resolve(ctx context.Context, hostHeader string) (name string, i
 			return "", "", fmt.Errorf("look up %s: %w", host, ctx.Err())
 		case read := <-r.readDomain(host):
 			switch owner := read.Val.(*domainOwner); {
-			case owner.id != "" && arrived.Sub(owner.asked) < DomainLease:
+			case owner.id != "" && owner.isFreshAt(arrived):
 				return owner.id.Name(), owner.id, nil
 			case owner.asked.Before(arrived):
 			case errors.Is(read.Err, directory.ErrNotFound):
@@ -121,9 +123,6 @@ func (r *Router) readDomain(host string) <-chan singleflight.Result {
 		ctx, cancel := context.WithTimeout(context.Background(), domainReadTimeout)
 		defer cancel()
 		owner := &domainOwner{asked: time.Now()}
-		if r.hints != nil {
-			owner.era = r.hints.Era(host)
-		}
 		entry, err := r.directory.Get(ctx, DomainKey(host))
 		if err == nil {
 			owner.id = app.ID(entry.Value)

@@ -13,6 +13,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/route"
 )
 
@@ -105,5 +106,54 @@ func TestSteadyRequestsDoNotWaitForTheirDomain(t *testing.T) {
 			require.NoError(t, err)
 			require.Zero(t, time.Since(began))
 		}
+	})
+}
+
+// anyCopy gives a registry's hints, with or without its quorum.
+type anyCopy struct{ *registry }
+
+func (anyCopy) Usable() bool        { return true }
+func (anyCopy) List(app.ID, string) {}
+
+func (c anyCopy) Hint(context.Context, string) (app.ID, error) {
+	c.mu.Lock()
+	owner, takes := c.owner, c.takes
+	c.mu.Unlock()
+	time.Sleep(takes)
+	return owner, nil
+}
+
+func (c anyCopy) HintWithDoor(ctx context.Context, host string) (app.ID, peer.ID, error) {
+	id, err := c.Hint(ctx, host)
+	return id, 0, err
+}
+
+// A stack that a recovered shard has forgotten would bear such a hint out.
+func TestNoHintIsOlderThanALease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &registry{owner: "old.1", takes: 10 * time.Millisecond}
+		router := route.New(r, r, "localhost")
+		router.UseDomainHints(anyCopy{r})
+		aim := func() app.ID {
+			target, _ := router.Aim(t.Context(), "shop.example")
+			return target.ID
+		}
+		require.EqualValues(t, "old.1", aim())
+		for _, next := range []app.ID{"second.1", "third.1"} { // after a lease, and after a hint
+			r.change(func() { r.owner, r.err = next, directory.ErrUnavailable })
+			time.Sleep(route.DomainLease)
+			require.Equal(t, next, aim())
+			_, _, err := router.Resolve(t.Context(), "shop.example")
+			require.ErrorIs(t, err, directory.ErrUnavailable, "a hint is no lease")
+		}
+
+		time.Sleep(route.DomainLease)
+		r.change(func() { r.takes = 3 * time.Second })
+		go aim()
+		synctest.Wait()
+		r.change(func() { r.owner, r.takes, r.err = "last.1", 0, nil })
+		time.Sleep(route.DomainLease)
+		require.EqualValues(t, "last.1", aim(), "the hint that was under way is too old")
+		time.Sleep(time.Minute)
 	})
 }

@@ -3,8 +3,8 @@
 //
 // A kept name is a hint. The home checks each request against the stack's own log, and a
 // name passes on only when its stack is destroyed or its era ends (see directory.Era).
-// So a stale entry costs a retry and never a wrong answer. A kept domain has a lease,
-// and after that is a hint too: see package domain.
+// So a stale entry costs a retry and never a wrong answer. A domain is kept for a second,
+// as a lease or as a hint: see package domain.
 package route
 
 import (

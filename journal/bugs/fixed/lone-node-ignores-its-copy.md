@@ -6,7 +6,7 @@ Status: fixed. Rank C.
 
 **How it showed.** A node restarted, joined, and then lost the others. HTTP got its 503. HTTPS got an alert after 5 to 10 s, or hung for 30 s.
 
-**Cause.** [The copies](../fixed/joining-node-speaks-no-tls.md) were used only until the node had joined. After that a certificate that was not in memory had to come from the directory.
+**Cause.** [The copies](../open/joining-node-speaks-no-tls.md) were used only until the node had joined. After that a certificate that was not in memory had to come from the directory.
 
 **Fix.** The copy is served if the fetch fails or takes over 250 ms. The fetch goes on. Both names of the script got 503 after 4.8 s.
 

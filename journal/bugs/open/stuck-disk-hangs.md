@@ -18,7 +18,7 @@ If no commit at all succeeds for 20 s, open requests are cut off, and the stack 
 **What it could harm.** The node cannot tell which requests wait for the hung thread, so beside one a long poll of over 30 s gets 502 too. Quick requests, uploads that move, and streams are left alone, as is any app that is only slow.
 
 **Still open.** A wait while `/data` commits, an answer that has begun on a stack that cannot move, and a database or cache that hangs on a file of the system's. With two slow disks no home is better. A plain deadline would cut off slow apps with no fault, so none was added;
-the queue is [bounded](../fixed/pool-grows.md) only by the node's descriptors and memory. A script for slow disks needed the device mapper, which the kernel lacked.
+the queue is [bounded](../open/pool-grows.md) only by the node's descriptors and memory. A script for slow disks needed the device mapper, which the kernel lacked.
 
 **Tests.** `TestHomeGivesUpAStackOnlyIfOneWaitInTheKernelLasts`, `TestAParentThatWaitsForItsVforkedChildIsNoBlockage` and `TestOnlyARequestThatStandsStillInAHungAppIsGivenUp`. With the tag `long`, `TestAStackThatHangsOnAFileOfItsReleaseMoves`
 and `TestARequestThatHangsOnAFileEndsThoughItsStackCannotMove`. `load/stuck_read_hangs_alone.py` in `test/known` has one replica and an answer that has begun, and is expected to fail.

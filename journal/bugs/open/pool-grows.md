@@ -1,6 +1,6 @@
-# Requests that clients keep open to an app that answers none pile up until they take 40% of the node's memory or half of its file descriptors
+# Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors
 
-Status: fixed. Rank C9.
+Status: partly fixed. Rank C9.
 
 **Found by** the developers, who are models, as known bug 39, in runs of under a minute. See [proxy](../../design/proxy.md).
 
@@ -15,10 +15,11 @@ That could harm an app with over 6,500 streams for each GiB of a node; such a no
 
 Idle connections of clients and ports towards a home are now counted by app too: see [overload](../../design/overload.md).
 
-**The pile now stops growing.** That bound is high, and a low one would refuse long polls: from outside, a thousand of those look just like an app that has hung. But polls end, and the common proxies cut
+**The pile stops after a minute.** That bound is high, and a low one would refuse long polls: from outside, a thousand of those look just like an app that has hung. But polls end, and the common proxies cut
 one after a minute. So once 1,000 requests have waited a minute in which the app answered nothing at all, it gets one more a second, and the rest get 503. Any answer ends that.
 At 50 requests a second the pile stops at 4,000. A faster flood still meets the bounds above first, and an app that hangs on one route and answers others is bounded only by them.
 
-**A script that was wrong.** `pool_keeps_growing.py` wanted the pile to level off under 750 requests and within 15 s. Any app whose polls last 20 s does exactly what its app did, so passing it meant refusing those. It was deleted, not passed.
+**What remains.** `load/pool_keeps_growing.py` in `test/known` wants the pile to level off under 750 requests and within 15 s, and is expected to fail: the home's descriptors were 301, 1,012 and 1,588.
+Any app whose polls last 20 s does what its app does, so passing it means refusing those. The bug was once closed on that ground, and reopened by a second reader, a model. The stop after a minute has only a unit test.
 
 **Tests.** `TestAnAppThatAnswersNothingGetsATrickleAndLongPollsAreLeftAlone`, `TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours`, `TestAnAppThatAnswersNothingLeavesMemoryForTheNode` and `TestTheAppWithMostIdleConnectionsLosesThemAndItsNeighbourKeepsItsOwn`.

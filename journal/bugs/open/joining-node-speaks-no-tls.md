@@ -1,6 +1,6 @@
-# A node that waits for its cluster, or has no quorum, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served.
+# A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served.
 
-Status: fixed. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** the tester of clients, a model: `clients1/joining_node_speaks_no_tls.py`.
 
@@ -17,6 +17,7 @@ and once the node has joined a copy is used only [if the directory does not answ
 
 **For a name that is new to the node,** the certificate now comes from [any one copy](../../design/directory-failures.md) of the directory, so no quorum is needed. A node that is still joining holds the handshake for up to 4 s, which covers an ordinary restart.
 
-**What cannot be had.** A node that has never served the name and cannot join has no key to show. Its handshake fails with an alert, before any request is sent. Copying every key to every node would end that, and was judged worse.
+**What stays.** A node that has never served the name and cannot join has no key to show. Its handshake fails with an alert, before any request is sent. Copying every key to every node would end that, and was judged worse.
 
 **Tests.** `TestANodeThatIsNewToANameNeedsNoQuorumAndAJoiningOneWaits`; `TestADoorForTLSRefusesOverTLSUntilItIsServed` and `TestAJoiningNodeServesAnIssuedCertificate` in `test/ops`.
+The last ends by showing what stays, which is expected to fail.
