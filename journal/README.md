@@ -31,6 +31,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
+| Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a release's files are merged in without undoing the app's. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
 | Memory | [faults-without-convoys](design/faults-without-convoys.md) | A fault brings its window on its own thread, lends its priority to copies, and passes the disk's lock. Stands: yes. |
@@ -41,12 +42,14 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have [replaced the shelf](faults-without-convoys.md). |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
+| Memory | [skeleton](design/skeleton.md) | Streaming the pages that pack cuts a large heap's longest chains of faults by two fifths; it has not been timed on a quiet machine. Stands: no, until it is. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
 | Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
 | Saving and waking processes | [background-work](design/background-work.md) | Workers run in the app's part; the node reads their queues before a sleep. Stands: yes. |
 | Saving and waking processes | [descriptors](design/descriptors.md) | The tenant reopens its own files, from tables of system calls. Stands: yes. |
 | Saving and waking processes | [engine](design/engine.md) | Our own engine instead of CRIU; processes rebuild themselves without ptrace. Stands: yes. |
+| Saving and waking processes | [fixed-path](design/fixed-path.md) | The app's timers run while its database is rebuilt, and the loop device and the view of its limits are made before they are needed. |
 | Saving and waking processes | [lasting-device-numbers](design/lasting-device-numbers.md) | A release's first stack needs no overlay, a sleeping app's overlays stay mounted, and a restarted node takes their numbers back. |
 | Saving and waking processes | [links](design/links.md) | Loopback connections are saved beside the images, and made again in pairs. Stands: yes. |
 | Saving and waking processes | [mappings](design/mappings.md) | V8's thousands of mappings come back as one. Stands: yes. |
@@ -165,6 +168,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
+| [two-breaks-in-chaos](bugs/open/two-breaks-in-chaos.md) | C | On a busy machine, one app booted during orderly restarts, and another was refused for seconds with no fault in force. | open |
 
 ### Fixed
 
@@ -426,6 +430,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
+| [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
