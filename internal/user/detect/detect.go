@@ -303,5 +303,5 @@ func (f *folder) siteFolder() string {
 func (f *folder) hasServer() bool {
 	others := []string{"composer.json", "index.php", "public/index.php", "Cargo.toml", "pom.xml", "build.gradle", "build.gradle.kts", "mix.exs", "deno.json",
 		"server.js", "server.mjs", "server.ts", "server.py", "server.rb", "app.rb", "config.ru", "main.go"}
-	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers, []string{"app.py", "main.py"})...) != "" || len(f.glob("*.php", "*/*.php")) > 0 || readPackage(f).uses(nodeServers...)
+	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers, []string{"app.py", "main.py"})...) != "" || len(f.glob("*.php", "*/*.php")) > 0 || f.hasListeningScript() || readPackage(f).uses(nodeServers...)
 }

@@ -99,13 +99,16 @@ var cases = map[string]struct {
 	"commands": {Given{}, files{"go.mod": "module shop\n", "cmd/tool/a.go": program, "cmd/server/a.go": program}, []string{"web=bin/server;", "-trimpath ./cmd/server;"}},
 	"compiled": {Given{Web: "./shop"}, files{"go.mod": "module shop\n", "main.go": program, "shop": "\x7fELF"}, []string{"no steps"}},
 
-	"pages":      {Given{}, files{"public/index.html": ""}, []string{"static=pages [public]", "no steps"}},
-	"named":      {Given{Static: "out/", Build: "make"}, nil, []string{"static=pages [out]", " make;"}},
-	"php":        {Given{}, files{"index.php": "", "index.html": ""}, []string{"error:"}},
-	"form":       {Given{}, files{"contact.php": "", "index.html": ""}, []string{"error:", `static = "."`}},
-	"bare node":  {Given{}, files{"server.js": "", "index.html": ""}, []string{"error:"}},
-	"bare flask": {Given{}, files{"server.py": "", "index.html": ""}, []string{"web=python server.py;"}},
-	"dockerfile": {Given{}, files{"Dockerfile": "", "Cargo.toml": ""}, []string{"dockerfile=Dockerfile;"}},
+	"pages":         {Given{}, files{"public/index.html": ""}, []string{"static=pages [public]", "no steps"}},
+	"named":         {Given{Static: "out/", Build: "make"}, nil, []string{"static=pages [out]", " make;"}},
+	"php":           {Given{}, files{"index.php": "", "index.html": ""}, []string{"error:"}},
+	"form":          {Given{}, files{"contact.php": "", "index.html": ""}, []string{"error:", `static = "."`}},
+	"bare node":     {Given{}, files{"server.js": "", "index.html": ""}, []string{"error:"}},
+	"no package":    {Given{}, files{"index.js": "require('http').createServer(a)", "package.json": "{}", "index.html": ""}, []string{"web=node index.js;"}},
+	"app.js":        {Given{}, files{"app.js": "require('node:http').createServer(a)", "public/index.html": ""}, []string{"error:"}},
+	"page's script": {Given{}, files{"index.js": "document.title", "package.json": "{}", "index.html": ""}, []string{"static=pages"}},
+	"bare python":   {Given{}, files{"server.py": "", "index.html": ""}, []string{"web=python server.py;"}},
+	"dockerfile":    {Given{}, files{"Dockerfile": "", "Cargo.toml": ""}, []string{"dockerfile=Dockerfile;"}},
 }
 
 func TestProjectsAreToldApartHoweverTheyWereSaved(t *testing.T) {

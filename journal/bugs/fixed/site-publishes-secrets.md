@@ -2,7 +2,7 @@
 
 Status: fixed. Rank B.
 
-**Found by** a tester, a model. After `deploy --env-file prod.env`, `/prod.env` answered with the secrets. By reading, `index.html` beside `contact.php` or a bare `server.js` was taken for a site,
+**Found by** a tester, a model. After `deploy --env-file prod.env`, `/prod.env` answered with the secrets. By reading, `index.html` beside `contact.php` or a Node server with no packages was taken for a site,
 and a URL that ended in `#..`, or in the name of a link, deployed a folder of the client's.
 
 **Cause.** Only names with a leading dot were hidden, only a few files marked a server, and the folder was joined to the clone's path unchecked.

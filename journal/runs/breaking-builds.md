@@ -1,0 +1,42 @@
+# Breaking builds, sites and shared files
+
+Topic: Tests and measurements. A model that wrote none of it read the changed tests, and tried builds on real nodes: what went wrong was fixed.
+
+## Second reading
+
+| Changed test | Verdict |
+|---|---|
+| `TestPackingEndsAtTheLimitOrWithItsCaller` calls `ReceiveTree` | As strict |
+| `folderSettingsAndBuild` expects the build's own uid | As strict; the behaviour changed |
+| `TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack` has a site too | Stricter |
+| The new tests of builds, as they were edited | As strict |
+
+The tester changed one: `TestBuilds/large` now looks for sharing between the second and third release, since an upload can no longer lend.
+
+## Found and fixed
+
+- [Shared files looked changed, and shared their locks](../bugs/fixed/shared-files-look-changed.md).
+- [A site served its file of variables, or a server's source](../bugs/fixed/site-publishes-secrets.md).
+- Folders that ran on `193cba1` were now built, and some lost their packages: an environment named by `/app/...`, a script or `PATH`; packages in other folders; Yarn's own cache;
+  a bundled script; a compiled program beside a `package.json`; a new app on the node's Python or Ruby packages. All but the last were found by reading.
+
+## What held
+
+| Tried | Result |
+|---|---|
+| 22 paths to hidden files and out of a site, by escapes and links | Only the above, and a link of the owner's own to a hidden file |
+| A replica paused through a deploy, a rollback, and changes between site and server, then asked at once: 8 times | Never the old release. Alone, it gave 503 |
+| Refs and URLs with shell characters, a leading dash, or a folder's name | Plain text |
+| A build's cache, variables and `/tmp`, from another app and after a `destroy` | Not seen |
+| A failed first build | Leaves no app |
+| One node upgraded of three, old and new clients, 12 deploys, then moves, the rest of the upgrade and a rollback | The app always served its last accepted release |
+| 19 small repositories, some with a byte order mark, CRLF or UTF-16 | Read as clean ones |
+
+## Left
+
+- Until all nodes are upgraded, a build or a site is refused with `unknown field "path"` or a 404, which does not say to upgrade.
+- A Node folder with no `node_modules` is built if it has a build script or names a version, even if it ran without. That needs a registry for its development packages.
+- A Python app that uses a package of the node's without listing it needs `runtime = "none"`, unless the node has all that it lists.
+- `Procfile.txt` or `procfile` gets no hint. A start script that sets its own `PORT` fails only after 60 s, though clearly.
+- By reading: a name that was never deployed keeps a failed build's cache for its next claimant. A replica links a new release to a lender that may be damaged, until the next check.
+- Not tried: a real partition, a power cut while masks are made, a real Next.js app with masks, and a wake's time through them.
