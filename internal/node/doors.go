@@ -32,6 +32,7 @@ type doors struct {
 	https, profiler *door         // may be nil
 	certs           *certs.Source // nil without TLS
 	proxy           *proxy.Proxy
+	calls           *api.API
 }
 
 func (n *node) listen() (*doors, error) {
@@ -86,6 +87,7 @@ func (n *node) serve(d *doors, token string) {
 	for _, pattern := range dashboard.Patterns {
 		calls.HandleOpen(pattern, dashboard.Handler())
 	}
+	d.calls = calls
 	server := calls.Server()
 	if n.config.APITLS {
 		server.TLSConfig = d.certs.TLSConfig()

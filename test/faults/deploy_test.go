@@ -1,10 +1,15 @@
 package faults
 
 import (
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 
@@ -27,4 +32,26 @@ func TestAReleaseDoesNotOutlastTheFilesOfItsReleaseCommand(t *testing.T) {
 	c.Deploy(a.name, harness.Folder(t, map[string]string{"Procfile": procfile}))
 	require.True(t, trap.Fired())
 	require.Equal(t, "second", c.Tidewell("run", a.name, "cat", "/data/schema"))
+}
+
+func TestADeployOutlastsTheStopOfTheNodeThatWasCalled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	entry, home := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", home)
+	deploy := func(name string) error {
+		_, err := c.API(entry).Deploy(c.Context(), name, client.Change{SetEnv: map[string]string{"LABEL": "second"}}, io.Discard)
+		return err
+	}
+	trap, deployed := c.Arm(home, "deploy.tried", "wait"), make(chan error, 1)
+	go func() { deployed <- deploy(a.name) }()
+	trap.Await()
+	entry.Signal(syscall.SIGTERM)
+	c.Eventually("the node takes no more deploys", func() bool {
+		return !entry.Running() || strings.Contains(fmt.Sprint(deploy("absent")), "this node is stopping")
+	})
+	trap.Release()
+	require.NoError(t, <-deployed)
+	require.Equal(t, "second", a.read(home).Label)
+	c.Eventually("the node exits", func() bool { return !entry.Running() })
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -51,6 +52,8 @@ type API struct {
 	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
 	uploaded, tried                  receipts
 	calls, uploads, builds, logReads turns
+	// changing is read-locked by each deploy and restore that entered here.
+	changing sync.RWMutex
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -93,11 +96,11 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
-	a.handleAtHome("POST /v1/apps/{name}/releases", a.createInTurn, a.deploy)
+	a.handleAtHome(deployPattern, a.createInTurn, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
 	a.handleAtHome("POST /v1/apps/{name}/backup/database", nil, a.dumpDatabase)
 	a.handleAtHome("POST /v1/apps/{name}/backup/data", nil, a.archiveData)
-	a.handleAtHome("POST /v1/apps/{name}/restore", nil, a.restore)
+	a.handleAtHome(restorePattern, nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
@@ -134,6 +137,7 @@ func (a *API) server(handler http.Handler) *http.Server {
 
 // Handle adds a call behind the token. A {name} in the pattern is an app's name.
 func (a *API) Handle(pattern string, handler Handler) {
+	handler = a.outlastingStop(pattern, handler)
 	a.public.Handle(pattern, a.answering(a.authorized(func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("name"); name != "" {
 			if err := app.CheckName(name); err != nil {
