@@ -79,20 +79,6 @@ func (p *process) isPortTaken(ctx context.Context) bool {
 	return err == nil || ctx.Err() != nil
 }
 
-// outlastRequests lets a version serve on until its present connections have closed. It reports whether they did in time.
-func (p *process) outlastRequests(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, drainLimit)
-	defer cancel()
-	var present []chan struct{}
-	p.in.mu.Lock()
-	for closed := range p.dialled {
-		present = append(present, closed)
-	}
-	p.in.mu.Unlock()
-	p.in.closeIdle()
-	return !slices.ContainsFunc(present, func(closed chan struct{}) bool { return wait.On(ctx, closed) != nil })
-}
-
 func (in *Instance) closeIdle() {
 	if in.spec.CloseIdle != nil {
 		in.spec.CloseIdle()

@@ -94,3 +94,23 @@ func TestADeployOnAFixedPortWaitsForOpenRequests(t *testing.T) {
 	require.NoError(t, <-replaced)
 	require.Equal(t, "green", s.eval("process.env.COLOR"))
 }
+
+func TestASlowRequestThatBeginsDuringADeployKeepsNoOtherWaiting(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.deploy(s.onPort("blue", "3000"))
+	looked := make(chan struct{}, 16) // at the open connections
+	s.Instance.spec.CloseIdle = func() { looked <- struct{}{} }
+	early, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	replaced := s.replaceAside(s.onPort("green", "3000"))
+	<-looked
+	slow, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	require.NoError(t, early.Close())
+	<-looked
+	require.Equal(t, "blue", s.eval("process.env.COLOR"), "it serves on")
+	require.Equal(t, "blue", s.evalOn(slow, "process.env.COLOR"))
+	require.NoError(t, <-replaced)
+	require.Equal(t, "green", s.eval("process.env.COLOR"))
+}

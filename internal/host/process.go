@@ -78,6 +78,7 @@ type process struct {
 	// has taken the process's place, a channel that the last of them closes.
 	dialled map[chan struct{}]bool // each is closed with its connection
 	drained chan struct{}
+	held    chan struct{} // unless nil, new connections wait until it is closed
 	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
 
 	closeOnce sync.Once
@@ -243,11 +244,15 @@ func (p *process) leaving() bool {
 	return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil || p.overlap.isLost()
 }
 
-// dial connects to the process, unless a newer version has taken its place.
+// dial connects to the process, unless a newer version has taken its place, or may have during a hold.
 func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
 	closed := make(chan struct{})
 	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
 	p.in.mu.Lock()
+	if held := p.held; held != nil && !wait.Closed(held) {
+		p.in.mu.Unlock()
+		return nil, wait.On(ctx, held) == nil, context.Cause(ctx)
+	}
 	if retired = p.drained != nil; !retired {
 		p.dialled[closed] = true
 	}

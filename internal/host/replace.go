@@ -194,11 +194,12 @@ func (c *Candidate) stopFirst(ctx context.Context, n *network, out io.Writer, re
 // candidate is promoted or abandoned. If it is abandoned, the current release boots again.
 func (c *Candidate) evict(ctx context.Context, n *network) error {
 	in, p := c.in, c.in.parts[app.Web]
-	drain := drainLimit
-	if current := in.running()[app.Web]; current != nil && !current.outlastRequests(ctx) {
-		drain = streamsDrainLimit
+	drain, release := drainLimit, func() {}
+	if current := in.running()[app.Web]; current != nil {
+		drain, release = current.awaitLull(ctx)
 	}
 	if err := context.Cause(ctx); err != nil {
+		release()
 		return err
 	}
 	in.mu.Lock()
@@ -209,6 +210,7 @@ func (c *Candidate) evict(ctx context.Context, n *network) error {
 	}
 	p.start = c.standIn
 	in.mu.Unlock()
+	release()
 	in.closeIdle()
 	return in.awaitOldVersions(ctx, 0)
 }
