@@ -47,6 +47,7 @@ type Image struct {
 	given     givenPages
 	early     early
 	bytesRead atomic.Int64
+	healed    atomic.Int64
 }
 
 // Open checks the manifest against ref, and that every file is there in full.
@@ -102,6 +103,9 @@ func (img *Image) files() []*os.File { return slices.Concat(img.layers, img.hot.
 
 // BytesRead returns how much has been read from disk so far.
 func (img *Image) BytesRead() int64 { return img.bytesRead.Load() }
+
+// Healed returns how many damaged blocks of the layers have come from another copy.
+func (img *Image) Healed() int64 { return img.healed.Load() }
 
 // Close releases the files. No read may be running.
 func (img *Image) Close() {

@@ -147,6 +147,7 @@ func (img *Image) unpackOrHeal(ctx context.Context, p *packer, page []byte, id B
 		return err
 	}
 	copy(page, block)
+	img.healed.Add(1)
 	offset, size := img.placement.placeOf(at)
 	if len(block) != size { // the codec gives a page the same record each time
 		p.Thrifty = true

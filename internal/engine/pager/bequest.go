@@ -164,7 +164,7 @@ func (p *Pager) loadBequest(booking *pace.Booking) {
 		defer p.tree.copies.mu.Unlock()
 		p.tree.findCommon()
 	})
-	p.fail(p.explain(p.image.Load(p.ctx, pace.WorkingSet, b.wants, func(_ int, page uint64, content []byte) error {
+	p.fail(p.loadWhole(b.wants, func(_ int, page uint64, content []byte) error {
 		select {
 		case <-b.opened:
 		case <-p.ctx.Done():
@@ -181,5 +181,5 @@ func (p *Pager) loadBequest(booking *pace.Booking) {
 			}
 			return nil
 		})
-	})))
+	}))
 }

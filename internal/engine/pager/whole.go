@@ -22,6 +22,9 @@ import (
 // ErrNotWhole means that a whole load met a damaged page. A tree that is paged may never need that one.
 var ErrNotWhole = errors.New("it cannot be loaded whole")
 
+// mostHealed is how many damaged pages a whole load fetches, at about half a millisecond each, before it gives way to paging.
+const mostHealed = 256
+
 // overwrite replaces the zeros that a page gets if it is read from outside before it is loaded, as ps reads a process's arguments.
 func (s *space) overwrite(page uint64, content []byte) error {
 	memory, err := os.OpenFile(proc.Path(s.pid, "mem"), os.O_WRONLY, 0)
@@ -67,7 +70,7 @@ func (p *Pager) startWhole() {
 			}
 			p.loadBequest(booking)
 		}
-		return p.explain(p.image.Load(p.ctx, pace.WorkingSet, p.wantsOf(memories), func(target int, page uint64, content []byte) error {
+		return p.loadWhole(p.wantsOf(memories), func(target int, page uint64, content []byte) error {
 			mode := uint64(copyProtected)
 			if target < 0 {
 				target, mode = ^target, 0
@@ -75,12 +78,18 @@ func (p *Pager) startWhole() {
 			defer failpoint.Hit("pager.loading")
 			defer booking.Took(len(content))
 			return p.installHot(mode, target, page, content)
-		}))
+		})
 	})
 }
 
-// explain takes the error of a whole load.
-func (p *Pager) explain(err error) error {
+// loadWhole loads pages that the tree waits for, though it may never need them.
+func (p *Pager) loadWhole(wants []image.Want, put image.Put) error {
+	err := p.image.Load(p.ctx, pace.WorkingSet, wants, func(target int, page uint64, content []byte) error {
+		if p.image.Healed() > mostHealed && !p.opts.Eager {
+			return fmt.Errorf("%w: over %d of its pages are damaged", ErrNotWhole, mostHealed)
+		}
+		return put(target, page, content)
+	})
 	if errors.Is(err, image.ErrUnusable) && !p.opts.Eager {
 		return fmt.Errorf("%w: %w", ErrNotWhole, err)
 	}

@@ -77,6 +77,29 @@ func TestAWholeLoadFetchesADamagedPage(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
+func TestAWholeLoadGivesWayRatherThanFetchAWholeLayer(t *testing.T) {
+	t.Parallel()
+	s, standby := bootHeap(t), t.TempDir()
+	s.Sleep()
+	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+	for path, size := range s.files() {
+		if strings.HasSuffix(path, ".layer") {
+			require.NoError(t, os.WriteFile(path, make([]byte, size), 0o600))
+		}
+	}
+	var fetched atomic.Int64
+	healing := func(o *capture.RestoreOptions) {
+		o.Image.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+			fetched.Add(1)
+			return image.ReadBlock(ctx, standby, ref, id)
+		}
+	}
+	require.ErrorIs(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { withinAnHour(o); healing(o) }), pager.ErrNotWhole)
+	require.Less(t, fetched.Load(), int64(heapPages/8))
+	require.NoError(t, wakeWith(t, s.Part, healing))
+	s.do("read", 1, 20)
+}
+
 func TestAPageThatIsReadFromOutsideBeforeItIsLoadedGetsItsContent(t *testing.T) {
 	t.Parallel()
 	s, standby := bootHeap(t), t.TempDir()
