@@ -11,6 +11,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
 | Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
+| Data and ownership | [extensions](design/extensions.md) | A listed extension looks trusted inside the database's sandbox, and the server offers TLS although the default URL does not use it. |
 | Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
 | Data and ownership | [forked-histories](design/forked-histories.md) | Each log keeps a list of its reigns, so that two histories are told apart when they meet, and the one that loses is kept. |
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
@@ -317,8 +318,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
+| [shared-files-look-changed](bugs/fixed/shared-files-look-changed.md) | B | A deploy makes a running app's files look changed, and locks on a runtime's files cross apps. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
+| [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | B | A static site serves its file of variables, or the source of a server beside its pages. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |

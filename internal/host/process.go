@@ -146,8 +146,11 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 }
 
 func (p *process) attachVolume(ctx context.Context) error {
-	if p.volume == "" {
+	switch p.volume {
+	case "":
 		return nil
+	case app.DB:
+		p.trustExtensions() // while a wake waits for its claim
 	}
 	dir, err := p.in.spec.Volume(ctx, p.volume, p.in.uid)
 	if err != nil {
@@ -201,6 +204,9 @@ func (p *process) boot(ctx context.Context) error {
 	}
 	if err := p.placeFiles(); err != nil {
 		return err
+	}
+	if p.source == string(app.Cache) {
+		p.hideCycleCounter()
 	}
 	if err := p.attachVolumeForStart(ctx); err != nil {
 		return err

@@ -57,6 +57,7 @@ func TestBuilds(t *testing.T) {
 	for name, run := range map[string]scenario{
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
+		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,6 +75,7 @@ func aRepositoryIsBuiltAndRebuilt(t *testing.T, c *harness.Cluster, name string)
 	})
 	first := shellIn(t, repository, `mkdir vendor; tar czf vendor/greet.tgz package; npm install --offline --package-lock-only --cache .git-cache >/dev/null; rm -rf package .git-cache
 		git init -q -b main; git add .; git commit -qm one; git rev-parse --short=12 HEAD; printf two >word; git commit -qam two`)
+	require.Contains(t, c.Refused("deploy", name, "file://"+repository+"#../absent"), "escapes")
 	require.Contains(t, deployed(t, c, name, "file://"+repository, "--ref", first), "Using node 90.1.0")
 	requireWakesWith(t, c, name, "hello,one,90")
 	require.Equal(t, "deploy "+first, releases(t, c, name)[0].Note)
@@ -112,6 +114,15 @@ s.make_server("", int(os.environ["PORT"]), lambda _, start: start("200 OK", []) 
 	requireWakesWith(t, c, name, "hello")
 }
 
+func theNodesOwnPackagesStillServe(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{"requirements.txt": "gunicorn>=999\r\n", "Procfile": "web: gunicorn -b :$PORT main:app",
+		"main.py": `app = lambda _, start: start("200 OK", []) and [b"hello"]`})
+	require.Contains(t, c.Refused("deploy", name, dir), "check requirements.txt")
+	harness.WriteFiles(t, dir, map[string]string{"requirements.txt": "# Debian's\r\ngunicorn >= 19, <999\r\n"})
+	require.Contains(t, deployed(t, c, name, dir), "lists only what the node has already")
+	require.Equal(t, "hello", c.Get(c.Nodes[0], name, "/").Body)
+}
+
 func rubyGetsItsGems(t *testing.T, c *harness.Cluster, name string) {
 	c.Deploy(name, harness.Folder(t, map[string]string{
 		"Gemfile": `gem "greet", path: "greet"`, "Procfile": "web: bundle exec ruby web.rb", "greet/lib/greet.rb": `WORD = "hello"`,
@@ -146,8 +157,11 @@ func aSiteRunsNothing(t *testing.T, c *harness.Cluster, name string) {
 			require.Equal(t, []any{http.StatusOK, want, ""}, []any{reply.Status, reply.Body, reply.Wake()})
 		}
 	}
-	c.Deploy(name, harness.Folder(t, map[string]string{"public/index.html": "one", "public/draft": "", ".tidewellignore": "/public/draft"}))
-	require.Equal(t, http.StatusNotFound, c.Get(c.Nodes[0], name, "/draft").Status)
+	dir := harness.Folder(t, map[string]string{"public/index.html": "one", "public/draft": "", "public/old.env": "", "public/keys": "A=1", ".tidewellignore": "/public/draft"})
+	c.Deploy(name, dir, "--env-file", dir+"/public/keys")
+	for _, hidden := range []string{"/draft", "/old.env", "/keys"} {
+		require.Equal(t, http.StatusNotFound, c.Get(c.Nodes[0], name, hidden).Status, hidden)
+	}
 	epoch := c.Status(name).Epoch
 	requireSite("one")
 	require.Equal(t, epoch, c.Status(name).Epoch)
@@ -166,7 +180,7 @@ func aSiteRunsNothing(t *testing.T, c *harness.Cluster, name string) {
 func largeUploadsShareTheirFiles(t *testing.T, c *harness.Cluster, name string) {
 	dir := harness.Folder(t, map[string]string{"large": strings.Repeat("x", 17<<20)})
 	var copies []os.FileInfo
-	for i := range 2 {
+	for i := range 3 { // the first is stored as it came
 		harness.WriteFiles(t, dir, map[string]string{"index.html": fmt.Sprint(i)})
 		c.Deploy(name, dir)
 		require.Equal(t, fmt.Sprint(i), c.Get(c.Nodes[2], name, "/").Body)
@@ -174,7 +188,31 @@ func largeUploadsShareTheirFiles(t *testing.T, c *harness.Cluster, name string) 
 		require.NoError(t, err)
 		copies = append(copies, info)
 	}
-	require.True(t, os.SameFile(copies[0], copies[1]))
+	require.True(t, os.SameFile(copies[1], copies[2]))
+}
+
+// The app polls its files, and holds a lock on its runtime. Its own next release and another app both get links to them.
+func sharedFilesLookPrivate(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{
+		"package.json": `{"engines": {"node": "90"}}`, "large": strings.Repeat("x", 2<<20), "Procfile": "web: flock -n .tidewell/node/bin/node node server.js",
+		"server.js": `const fs = require("fs"), look = name => { const s = fs.statSync(name, {bigint: true}); return [s.dev, s.ino, s.nlink, s.mode, s.size, s.mtimeNs, s.ctimeNs] }
+			fs.openSync("large")
+			require("http").createServer((_, w) => w.end([[".", "large", ".tidewell/node/bin/node"].map(look), fs.readFileSync("large", "utf8").slice(-3)].join())).listen(process.env.PORT)`,
+	})
+	c.Deploy(name, dir)
+	for range 2 { // first it lends, and then it has borrowed
+		seen, home := c.Get(c.Nodes[0], name, "/").Body, c.Owner(name)
+		require.True(t, strings.HasSuffix(seen, ",xxx"), seen)
+		refused := harness.Folder(t, nil)
+		shellIn(t, refused, "cp -a "+dir+"/. .; printf '\nrelease: false' >>Procfile")
+		c.Refused("deploy", name, refused)
+		c.Deploy(name+"-other", dir, "--node", home.Name, "--build", "date +%N >word", "--runtime", "node")
+		require.Equal(t, seen, c.Get(c.Nodes[0], name, "/").Body)
+		c.Sleep(name)
+		reply := c.Get(c.Nodes[0], name, "/")
+		require.Equal(t, []string{"image", seen}, []string{reply.Wake(), reply.Body})
+		c.Deploy(name, dir, "--build", "date +%N >word", "--runtime", "node")
+	}
 }
 
 // The engine is a script, which hands out an image that is ready.
