@@ -32,6 +32,7 @@ A lender needs its masks before an app first sees it. So an upload lends nothing
 | Two copies, linked in turn | A failed deploy, a rollback or a collection still touches the one in use |
 
 With 12,800 files in 1,600 folders, on one node under a load of about 100, a redeploy took 5.3 and 5.4 s with masks and 3.4 and 3.7 s without, and added 13.0 MB in place of 6.5.
+On three nodes it took 5.1 to 6.4 s against 3.2 to 4.0 (four runs each), so a Next.js app probably misses the aim of 5 s now. The builder and then the replicas each make their masks after unpacking; doing both at once is untried.
 About half is making them and half syncing. Making them a folder at a time, eight at once, could not be told from noise. Such a release is always an overlay, so [its device number](lasting-device-numbers.md) can change as any overlay's.
 
 ## Measured

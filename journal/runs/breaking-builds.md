@@ -28,6 +28,7 @@ The tester changed one: `TestBuilds/large` now looks for sharing between the sec
 | A replica paused through a deploy, a rollback, and changes between site and server, then asked at once: 8 times | Never the old release. Alone, it gave 503 |
 | Refs and URLs with shell characters, a leading dash, or a folder's name | Plain text |
 | A build's cache, variables and `/tmp`, from another app and after a `destroy` | Not seen |
+| A shared release with a damaged file, a missing one, or no masks | The boot that failed had it mended |
 | A failed first build | Leaves no app |
 | One node upgraded of three, old and new clients, 12 deploys, then moves, the rest of the upgrade and a rollback | The app always served its last accepted release |
 | 19 small repositories, some with a byte order mark, CRLF or UTF-16 | Read as clean ones |
