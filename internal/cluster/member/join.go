@@ -12,6 +12,7 @@ import (
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 	"tidewell/internal/wait"
 )
 
@@ -53,6 +54,7 @@ type greeting struct {
 	Farewell []gossip.Entry `cbor:"10,keyasint,omitempty"`
 	// Moved has the addresses of members that have called from a new one, and have yet to announce it.
 	Moved map[peer.ID]string `cbor:"11,keyasint,omitempty"`
+	Level format.Level       `cbor:"12,keyasint,omitempty"`
 }
 
 // joinState is what a starting node has found out so far.
@@ -99,7 +101,7 @@ func (j *joinState) setCircle(circle []peer.ID) {
 }
 
 func (l *List) greeting() greeting {
-	return greeting{ID: l.selfID, Addr: l.cfg.Advertise, Cluster: l.identity.get().Cluster, Nodes: l.Count(), Run: l.run}
+	return greeting{ID: l.selfID, Addr: l.cfg.Advertise, Cluster: l.identity.get().Cluster, Nodes: l.Count(), Run: l.run, Level: format.Current}
 }
 
 func (l *List) greet(ctx context.Context, addr string, knock bool) (greeting, error) {
@@ -123,6 +125,8 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 		ours.Seed = l.listsItself()
 	case theirs.Cluster == 0 && l.isSetUpAlone() && !l.knowsOthers():
 		return greeting{}, fmt.Errorf("%s runs alone, and takes no members: restart it with --join %[1]s,%s", l.cfg.Advertise, theirs.Addr)
+	case theirs.Cluster == 0 && l.hasOutgrown(theirs.Level):
+		return greeting{}, errOutgrown
 	case theirs.Cluster == 0:
 		ours.Guides = map[peer.ID]string{}
 		for _, n := range l.From(peer.NewID(), 2) {

@@ -1,6 +1,12 @@
 package member
 
-import "tidewell/internal/format"
+import (
+	"errors"
+
+	"tidewell/internal/format"
+)
+
+var errOutgrown = errors.New("every node of the cluster runs a later release: upgrade this one first")
 
 // Level returns the lowest format level among the nodes that are not retired, up or down.
 func (v *view) Level() format.Level {
@@ -11,4 +17,10 @@ func (v *view) Level() format.Level {
 		level = min(level, m.Level)
 	}
 	return max(level, format.Oldest)
+}
+
+// hasOutgrown reports whether a node of that level must stay out. At level 5 stacks list their domains,
+// and an earlier release would remove one without telling them.
+func (v *view) hasOutgrown(level format.Level) bool {
+	return level < format.Five && v.Level() >= format.Five
 }

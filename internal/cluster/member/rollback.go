@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 )
 
 const (
@@ -31,7 +32,8 @@ type witnessRequest struct {
 	Register bool   `cbor:"2,keyasint"` // keep it durably; otherwise only report
 	Addr     string `cbor:"3,keyasint"`
 	// Run, if set, has the witness look for another process of the caller's. A clone's own look may only find itself.
-	Run uint64 `cbor:"4,keyasint,omitempty"`
+	Run   uint64       `cbor:"4,keyasint,omitempty"`
+	Level format.Level `cbor:"5,keyasint,omitempty"`
 }
 
 // serveWitness returns the highest counter that the caller is known to have had.
@@ -40,6 +42,10 @@ type witnessRequest struct {
 func (l *List) serveWitness(ctx context.Context, from peer.ID, req witnessRequest) (uint64, error) {
 	if l.Removed(from) {
 		return removedCounter, nil
+	}
+	if n, known := l.Get(from); known && n.Health == Retired && l.hasOutgrown(req.Level) {
+		l.cfg.Logger.Warn("a node that has come back must be upgraded first", "node", n.Name) // it does not log why it waits
+		return 0, errOutgrown
 	}
 	l.learnAddress(from, req.Addr)
 	listed, _ := l.record(from)
@@ -115,7 +121,7 @@ func (l *List) consult(ctx context.Context, register bool) (answered, needed int
 	if needed = min(max(1, (len(n.near)+1)/2), len(witnesses)); l.identity.doubted.Load() {
 		needed = len(witnesses)
 	}
-	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise}
+	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise, Level: format.Current}
 	if !register {
 		req.Run = l.run
 	}
