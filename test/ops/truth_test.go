@@ -44,7 +44,7 @@ func wakesOf(t *testing.T, c *harness.Cluster, name string) (wakes []stack.Wake)
 
 func TestAWakeIsTimedToItsFirstAnswer(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{})
+	c := harness.Start(t, harness.Options{Faults: true, Env: harness.Paged}) // so that there are faults to show
 	c.Deploy("timed", testApp(t))
 
 	c.Sleep("timed")
