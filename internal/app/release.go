@@ -16,6 +16,8 @@ type Release struct {
 	Version int       `cbor:"1,keyasint" json:"version"`
 	Created time.Time `cbor:"2,keyasint" json:"created"`
 	Note    string    `cbor:"3,keyasint,omitempty" json:"note"`
+	// Untried says that it was recorded without being run.
+	Untried bool `cbor:"110,keyasint,omitempty" json:"-" level:"5,optional"`
 
 	// Bundle is the digest of the app's files in the release store.
 	Bundle string `cbor:"4,keyasint" json:"bundle"`

@@ -16,8 +16,8 @@ A deploy needs nothing new: it boots its release, whose sleep leaves an image.
 | Stopped for an update, on the current release | `prepare-reboot` | The owner, after its restart |
 | Images that no replica can run, with all replicas up | A new kernel | The owner |
 
-`--no-start` needs no flag: its seal has no failure, and none of the current release. A field in the release would have been exact, but unknown for all stored releases.
-The gap is an app that was never started, and whose home crashes during a tunnel or a command. It is booted.
+A sealed `--no-start` needs no flag: its seal has no failure, and none of the current release. But an app that was never started was booted if its home crashed during a tunnel or a command,
+so on a half-imported database. The release now says `Untried`, and such an app is left alone until a seal shows that it has run. The gap is a `--no-start` over a version that has run, or one stored below level 5.
 
 ## Options
 

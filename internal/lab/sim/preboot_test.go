@@ -70,6 +70,15 @@ func TestAStackThatWouldBootIsBootedAhead(t *testing.T) {
 	}
 }
 
+func TestAnAppThatIsYetToBeStartedIsNotBootedAfterACrash(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.whileAwakeOn(1, func() { sim.Kill(l.Node(1)) }) // as in an import through a tunnel
+		l.Heal()
+		l.images.onStart = func(_ peer.ID, name app.Part, _ host.Origin) { l.Failf("the %s was started", name) }
+		l.bootAheadFor(5 * time.Minute)
+	})
+}
+
 func (l *lifeCycleRun) bootAheadFor(d time.Duration) {
 	var nodes sync.WaitGroup
 	defer nodes.Wait()

@@ -69,6 +69,9 @@ func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) b
 	if !deployed || release.Static != "" || state.Destroyed || m.ExpectsReboot() || !m.TakesCopies(id) {
 		return false
 	}
+	if release.Untried && !slices.Contains(state.Used, app.Web) { // only a tunnel or a command has had it open
+		return false
+	}
 	if state.Open { // its home has died, or has given it up
 		return state.Owner == m.Peers.Self() || b.Lost(state.Owner, ownerPatience) || !slices.Contains(m.Replicas(id), state.Owner)
 	}

@@ -61,7 +61,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	if err := cmp.Or(service.CheckPort(next), v.AcceptsRelease(next)); err != nil {
 		return app.Release{}, err
 	}
-	next.Version, next.Created = current.Version+1, time.Now().UTC()
+	next.Version, next.Created, next.Untried = current.Version+1, time.Now().UTC(), opts.NoStart
 	if opts.NoStart || next.Static != "" {
 		return next, deferRelease(ctx, v, current, next, opts)
 	}
