@@ -105,6 +105,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-deploys](runs/breaking-deploys.md) | A model that wrote none of these fixes tried them on real nodes, and found one loss, several wrong answers and one regression. |
 | Tests and measurements | [breaking-durable-redis](runs/breaking-durable-redis.md) | A tester, a model, lost no acknowledged key of a durable cache, but lost missed calls, and whole caches on their way to durable. |
 | Tests and measurements | [breaking-engine](runs/breaking-engine.md) | A second reader found a short write, a hang of the whole node and two kinds of needless clean stop in the new freeze. |
+| Tests and measurements | [breaking-fleet](runs/breaking-fleet.md) | A tester, a model, found four ways for a moved domain to reach its old app, and reopened two bugs that had been closed while they still showed. |
 | Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
 | Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
 | Tests and measurements | [breaking-links-and-devices](runs/breaking-links-and-devices.md) | A tester, a model, tried both fixes on second inputs beside `193cba1`; one chain of links broke, and device numbers still change after a restart on a shared machine. |

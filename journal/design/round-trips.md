@@ -52,5 +52,5 @@ An awake app still costs 3 after a pause of more than a round trip, and 4 after 
 | Awake, the next request at once | 3.2, 3.1, 3.2 | 2.0, 2.1, 1.9 |
 | Awake, after a second's pause | 4.3, 4.3, 4.4 | 4.3, 4.4, 4.4 |
 
-HTTPS was worse than the 31 that were first measured, which had the connections to the shards open already. A whole run, most of it the start of 100 nodes, took 235 s of CPU against 189. The builds differ in much else, and how much of that
-the kept connections cost was not measured.
+HTTPS was worse than the 31 that were first measured, which had the connections to the shards open already. A whole run, most of it the start of 100 nodes, took 235 s of CPU against 189. Most of that gap is probably
+[the start itself](../runs/breaking-fleet.md), and not the kept connections.

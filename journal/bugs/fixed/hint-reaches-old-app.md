@@ -4,13 +4,13 @@ Status: fixed. Rank B.
 
 **Found by** a tester, a model, from two costs that [the design of the hints](../../design/directory-failures.md) had accepted. It was never released.
 
-**Cause.** A hint is safe because a stack lists only its own domains. But the directory can give a domain out again without the stack's word, in three ways.
+**Cause.** A hint is safe because a stack lists only its own domains. But the directory can give a domain out again without the stack's word, in three ways. [A fourth](../open/earlier-node-removes-domain.md) takes an earlier release.
 
 | How it showed, on real nodes in namespaces | `193cba1` | With the first hints | Fix | After it |
 |---|---|---|---|---|
 | Two replicas of seven nodes are cut off, `destroy --lost`, and the domain goes to another app | 503 on the cut side, 8 of 8 | The old app, 4 of 4, with no limit in time | An app with domains is not lost until its silent nodes are removed, as for `recover` | Refused, 4 of 4 |
 | An entry is paused while a shard is recovered without the domain, which goes to another app | Refuses to recover while a node is silent | The old app, 2 of 19 | A hint is kept for a second, like a lease | The new app, 9 of 9 |
-| A shard forgets the app's name, and `domains add` takes it for destroyed. Found by reading, and not run | | | The add first asks all nodes whether the holder has a quorum | |
+| A shard forgets the app's name, and `domains add` takes it for destroyed | Not run | Found by reading | The add first asks all nodes whether the holder has a quorum | Refused, 2 of 2 |
 
 **Options for the first.** To the cut side this looks exactly like a shard without its quorum, which hints are there to bear. So either the request or the move must be refused.
 
