@@ -107,6 +107,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-engine](runs/breaking-engine.md) | A second reader found a short write, a hang of the whole node and two kinds of needless clean stop in the new freeze. |
 | Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
 | Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
+| Tests and measurements | [breaking-life-cycle](runs/breaking-life-cycle.md) | A model that wrote none of [it](../design/life-cycle.md) tried it on real nodes, and found no loss or wrong answer, two older outages and one boot too many. |
 | Tests and measurements | [breaking-links-and-devices](runs/breaking-links-and-devices.md) | A tester, a model, tried both fixes on second inputs beside `193cba1`; one chain of links broke, and device numbers still change after a restart on a shared machine. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
@@ -168,9 +169,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [renamed-open-file-boots](bugs/open/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
+| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
-| [two-breaks-in-chaos](bugs/open/two-breaks-in-chaos.md) | C | On a busy machine, one app booted during orderly restarts, and another was refused for seconds with no fault in force. | open |
 
 ### Fixed
 
@@ -422,6 +423,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dashboard-moves-selection](bugs/fixed/dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | fixed |
 | [deleted-data-keeps-room](bugs/fixed/deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
+| [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
@@ -447,6 +449,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
+| [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
 | [stop-outlasts-grace](bugs/fixed/stop-outlasts-grace.md) | C | A stop that meets a deploy, a stubborn old version and long polls runs out of time, and loses the cache. | fixed |
 | [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
