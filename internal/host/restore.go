@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
@@ -239,7 +240,9 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 	}
 	err := s.resume(ctx, r, spent, called)
 	if errors.Is(err, pager.ErrNotWhole) {
-		s.in.host.opts.Logger.Warn("image is damaged, and is paged", "stack", s.in.spec.ID, "part", s.name, "error", err)
+		if errors.Is(err, image.ErrUnusable) {
+			s.in.host.opts.Logger.Warn("image is damaged, and is paged", "stack", s.in.spec.ID, "part", s.name, "error", err)
+		}
 		r.discard()
 		r = s.beginRebuild(0)
 		err = s.resume(ctx, r, spent, called)

@@ -32,7 +32,7 @@ type share struct {
 	pager.Inheritance
 }
 
-func planBequest(served *pager.Pager, t *tree, f *family) (b bequest) {
+func planBequest(served *pager.Pager, t *tree, f *family) (b bequest, err error) {
 	parent, heirs := served.Heirs()
 	var live []*member
 	for _, p := range t.Processes {
@@ -49,8 +49,8 @@ func planBequest(served *pager.Pager, t *tree, f *family) (b bequest) {
 		b = bequest{parent: live[parent], envelopes: envelop(groups, parent), shares: map[*member]share{}}
 	}
 	if len(b.envelopes) == 0 {
-		served.PlanBequest(nil)
-		return bequest{}
+		_, err := served.PlanBequest(nil)
+		return bequest{}, err
 	}
 	kept, spans := map[int]areas{}, map[int][]pager.Span{}
 	for i, own := range groups {
@@ -61,10 +61,11 @@ func planBequest(served *pager.Pager, t *tree, f *family) (b bequest) {
 			}
 		}
 	}
-	for i, inheritance := range served.PlanBequest(spans) {
+	inheritances, err := served.PlanBequest(spans)
+	for i, inheritance := range inheritances {
 		b.shares[live[i]] = share{kept[i], inheritance}
 	}
-	return b
+	return b, err
 }
 
 // heritableGroups returns the stored areas that begin as plain writable memory, as mapAreas groups them.

@@ -281,7 +281,10 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	if err := r.pager.PlanMarkers(saved.storedAreas()); err != nil {
 		return nil, err
 	}
-	in.watches, in.bequest = r.pager.Watches(), planBequest(r.pager, saved, in.family)
+	in.watches = r.pager.Watches()
+	if in.bequest, err = planBequest(r.pager, saved, in.family); err != nil {
+		return nil, err
+	}
 	return newProgram(in), nil
 }
 

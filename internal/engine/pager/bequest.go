@@ -99,13 +99,13 @@ func (p *Pager) Heirs() (parent int, heirs []int) {
 type Inheritance struct{ Given, Foreign []Span }
 
 // PlanBequest follows Heirs, always. It takes the Private areas that the parent and some heirs have from before the forks, or nothing.
-func (p *Pager) PlanBequest(areas map[int][]Span) map[int]Inheritance {
+func (p *Pager) PlanBequest(areas map[int][]Span) (map[int]Inheritance, error) {
 	b, got := p.bequest, map[int]Inheritance{}
 	if b == nil {
-		return nil
+		return nil, nil
 	}
-	defer close(b.planned)
 	var given gapList
+	copies := b.pages
 	for _, r := range rangesAt(areas[b.parent]) {
 		given = slices.AppendSeq(given, p.stores[b.parent].pendingRuns(r))
 		b.wants = p.stores[b.parent].appendWants(b.wants, r, b.parent)
@@ -115,6 +115,7 @@ func (p *Pager) PlanBequest(areas map[int][]Span) map[int]Inheritance {
 		kept, foreign := has, gapList{}
 		if i != b.parent {
 			kept, p.originals[i].inherits = has.common(b.shared[i]), true
+			copies -= kept.count()
 		}
 		for _, r := range has {
 			foreign = slices.AppendSeq(foreign, kept.outside(r))
@@ -126,7 +127,11 @@ func (p *Pager) PlanBequest(areas map[int][]Span) map[int]Inheritance {
 		}
 		got[i] = Inheritance{spansAt(has), spansAt(foreign)}
 	}
-	return got
+	if err := p.bookCopies(copies); err != nil {
+		return nil, err
+	}
+	close(b.planned)
+	return got, nil
 }
 
 func rangesAt(spans []Span) (ranges gapList) {

@@ -19,7 +19,7 @@ import (
 // it runs, whatever its request will touch. Nothing of it is pending then, so it has no markers, and the kernel
 // serves its new pages and its calls alone. Its userfaultfd only notes writes. See journal/design/whole-restores.md.
 
-// ErrNotWhole means that a whole load met a damaged page. A tree that is paged may never need that one.
+// ErrNotWhole means that a whole load met damage, or is larger than it seemed. A tree that is paged may never need those pages.
 var ErrNotWhole = errors.New("it cannot be loaded whole")
 
 // mostHealed is how many damaged pages a whole load fetches, at about half a millisecond each, before it gives way to paging.
@@ -86,7 +86,7 @@ func (p *Pager) startWhole() {
 func (p *Pager) loadWhole(wants []image.Want, put image.Put) error {
 	err := p.image.Load(p.ctx, pace.WorkingSet, wants, func(target int, page uint64, content []byte) error {
 		if p.image.Healed() > mostHealed && !p.opts.Eager {
-			return fmt.Errorf("%w: over %d of its pages are damaged", ErrNotWhole, mostHealed)
+			return fmt.Errorf("%w: over %d of its pages are damaged", image.ErrUnusable, mostHealed)
 		}
 		return put(target, page, content)
 	})
@@ -122,6 +122,23 @@ func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize
 		}
 	}
 	return nil, size, 0
+}
+
+// bookCopies books pages that were expected to be inherited, and are not.
+func (p *Pager) bookCopies(pages int) error {
+	if pages < leastInheritedPages || p.opts.Eager {
+		return nil
+	}
+	size := pace.LoadSize{MemoryBytes: int64(pages) * pageSize}
+	booking, ok := p.opts.Pace.TryLoad(size, p.timeForWhole(int(p.workingSetBytes/pageSize)+pages, p.bequest))
+	if !ok {
+		return fmt.Errorf("%w: its forks need %d MB of copies", ErrNotWhole, size.MemoryBytes>>20)
+	}
+	p.tasks.Go(func() {
+		defer booking.End()
+		_ = wait.On(p.ctx, p.mayRun)
+	})
+	return nil
 }
 
 // timeForWhole returns how long a load of so many pages may take, which is longer where paging is known to be dear.

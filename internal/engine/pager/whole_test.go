@@ -198,3 +198,21 @@ func TestAGrandchildsCopyIsAllowedForBesideInheritedPages(t *testing.T) {
 	require.InDelta(t, s.privateMegabytes()-heapMegabytes, allowed.Load()/megabyte, heapMegabytes/4)
 	s.do("scan", 0, heapPages)
 }
+
+func TestCopiesThatAFullNodeHasNoRoomForAreLeftToPaging(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.do("share", 0, 0)
+	roomForOne := func(o *capture.RestoreOptions) {
+		withinAnHour(o)
+		o.Image.Pace = pace.New(pace.Options{FreeMemory: func() (_, _ int64) { return 512 * megabyte, 1024 * megabyte }})
+	}
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, roomForOne))
+	require.True(t, s.Pager.IsWhole(), "a child inherits")
+	s.do("crew", 0, 3)
+	s.Sleep()
+	require.ErrorIs(t, wakeWith(t, s.Part, roomForOne), pager.ErrNotWhole)
+	s.Wake()
+	s.do("read", 1, 20)
+}
