@@ -18,6 +18,8 @@ A SQLite file is unchanged while its rows are in the journal, so it would be rep
 and nothing is replaced where the app has a file of its own. What cannot be placed is set aside and named. Nothing is deleted, since people bring old uploads along in their first release only.
 The cost is that a shipped `logo.png` beside uploads is not updated by itself.
 
+A tester [lost rows in two more ways](../runs/breaking-log-and-folders.md). So a file that is named after one of the app's, as a journal is, is set aside too, and a file that was there before a release brought the same stays the app's.
+
 Git's placeholders are not copied, and no record is written until a file is. Otherwise every Rails app would have a file in `/data`, and [stop its old version first](stop-first.md).
 
 **Who copies.** A second process of the node's program, as the tenant. The node must not wait for its own FUSE mount, and an image may have no shell. The stub makes the mounts, for the same reason.

@@ -32,6 +32,8 @@ type record struct {
 	Merged string
 	// Brought has the latest version of each file, by the digest of its path.
 	Brought map[string]version
+	// Preceded has the files that were there before a release brought the same. They stay the app's.
+	Preceded map[string]bool `json:",omitempty"`
 }
 
 type merger struct {
@@ -80,7 +82,8 @@ func (j Job) merge(files, data *os.Root, notices io.Writer) error {
 }
 
 // mergeFolder treats a folder's files together, as they may be one store: a database's file does not go with another's journal.
-// So none is added where the app has changed one of the release's, and none is replaced where the app has any file of its own.
+// So none is added where the app has changed one of the release's, or if it is named after one of the app's.
+// None is replaced where the app has any file of its own.
 func (m *merger) mergeFolder(shown, from, to string, entries []fs.FileInfo) error {
 	entries = slices.DeleteFunc(entries, isPlaceholder)
 	var present []fs.FileInfo
@@ -99,31 +102,39 @@ func (m *merger) mergeFolder(shown, from, to string, entries []fs.FileInfo) erro
 	var due []news
 	for _, info := range entries {
 		name := "/" + info.Name()
-		n := news{info: info, last: m.Brought[digestOf(shown+name)], new: versionOf(m.files, from+name, info.Size())}
+		key := digestOf(shown + name)
+		n := news{info: info, last: m.Brought[key], new: versionOf(m.files, from+name, info.Size())}
 		if n.new == unknown {
 			return fmt.Errorf("cannot read the release's %q", shown+name)
 		}
 		n.is = versionOf(m.data, to+name, n.last.Size, n.new.Size)
-		isStock[info.Name()] = n.is == n.last || n.is == n.new
+		isStock[info.Name()] = n.is == n.last && !m.Preceded[key] || n.is == n.new
+		if n.is == n.new && n.is != n.last {
+			m.Preceded[key] = true
+		}
 		hasChanged = hasChanged || n.is != absent && !isStock[info.Name()]
-		if m.Brought[digestOf(shown+name)] = n.new; n.new != n.last && n.new != n.is {
+		if m.Brought[key] = n.new; n.new != n.last && n.new != n.is {
 			due = append(due, n)
 		}
 	}
-	hasOwn := slices.ContainsFunc(present, func(info fs.FileInfo) bool {
+	own := map[string]bool{}
+	for _, info := range present {
 		if info.IsDir() || isStock[info.Name()] {
-			return false
+			continue
 		}
-		last, brought := m.Brought[digestOf(shown+"/"+info.Name())] // by an earlier release
-		return !brought || versionOf(m.data, to+"/"+info.Name(), last.Size) != last
-	})
+		key := digestOf(shown + "/" + info.Name())
+		last, brought := m.Brought[key] // by an earlier release
+		if !brought || m.Preceded[key] || versionOf(m.data, to+"/"+info.Name(), last.Size) != last {
+			own[info.Name()] = true
+		}
+	}
 	for _, n := range due {
 		name, draft := "/"+n.info.Name(), onVolume(draftName)
 		if err := cmp.Or(m.data.RemoveAll(draft), copyFile(m.data, draft, m.files, from+name, n.info)); err != nil {
 			return err
 		}
 		place := to + name
-		if hasChanged || n.is != n.last || n.is != absent && hasOwn {
+		if hasChanged || n.is != n.last || n.is != absent && len(own) > 0 || isNamedAfter(n.info.Name(), own) {
 			place, m.setAside = onVolume(asideDir)+shown+name, append(m.setAside, shown+name)
 			if err := m.clearWay(place); err != nil {
 				return err
@@ -134,6 +145,16 @@ func (m *merger) mergeFolder(shown, from, to string, entries []fs.FileInfo) erro
 		}
 	}
 	return nil
+}
+
+// isNamedAfter reports whether a name is one of the others with a suffix, as that of a database's journal is.
+func isNamedAfter(name string, others map[string]bool) bool {
+	for at, c := range name {
+		if (c == '-' || c == '.') && others[name[:at]] {
+			return true
+		}
+	}
+	return false
 }
 
 // clearWay removes what earlier releases have set aside at a place, or as a file on the way there.
@@ -152,19 +173,23 @@ func isPlaceholder(info fs.FileInfo) bool {
 }
 
 // readRecord returns an empty one if it is damaged. Then all files that differ count as the app's.
-func readRecord(data *os.Root) (r record) {
+func readRecord(data *os.Root) record {
+	var r record
 	file, err := data.OpenFile(onVolume(recordName), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err == nil {
 		defer file.Close()
 		err = json.NewDecoder(io.LimitReader(file, maxRecordBytes)).Decode(&r)
 	}
 	if err != nil || r.Brought == nil {
-		return record{Brought: map[string]version{}}
+		r = record{Brought: map[string]version{}}
+	}
+	if r.Preceded == nil {
+		r.Preceded = map[string]bool{}
 	}
 	return r
 }
 
-// writeRecord comes last. After a crash before it, the next merge finds the files that were copied equal to the release's.
+// writeRecord comes last. After a crash before it, the next merge finds the files that were copied equal to the release's, and leaves them to the app.
 func (m *merger) writeRecord() error {
 	draft := onVolume(draftName)
 	if err := m.data.RemoveAll(draft); err != nil {

@@ -61,6 +61,7 @@ func TestAReleaseNeverUndoesWhatTheAppDid(t *testing.T) {
 		"both changed":     {"a=1", "a=x", "a=2", "a=x", "a=2"},
 		"only the app":     {"a=1", "a=x", "a=1 d/b=2", "a=x d/b=2", ""},
 		"foreign journal":  {"db=1", "db=x", "db=1 db-wal=2", "db=x", "db-wal=2"},
+		"stray journal":    {"", "db=x", "db-wal=2 dbx=3", "db=x dbx=3", "db-wal=2"},
 		"under a journal":  {"db=1", "db-wal=x", "db=2", "db=1 db-wal=x", "db=2"},
 		"file for folder":  {"", "d=x", "d/e/a=1", "d=x", "d/e/a=1"},
 		"folder for file":  {"", "a/b=x", "a=1", "a/b=x", "a=1"},
@@ -76,6 +77,17 @@ func TestAReleaseNeverUndoesWhatTheAppDid(t *testing.T) {
 			require.Equal(t, c.aside, contents(data, aside))
 			require.Equal(t, name == "only placeholder", contents(data, ".persisted") == "")
 		})
+	}
+}
+
+func TestAFileStaysTheAppsAfterAReleaseHasHadACopyOfIt(t *testing.T) {
+	for _, first := range []string{"notes=empty", ""} {
+		data := newRoot(t)
+		deploy(t, data, first)
+		edit(t, data, persisted, "notes=real")
+		require.Empty(t, deploy(t, data, "notes=real"))
+		require.NotEmpty(t, deploy(t, data, "notes=empty"))
+		require.Equal(t, "notes=real", contents(data, persisted))
 	}
 }
 

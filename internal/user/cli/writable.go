@@ -61,6 +61,11 @@ func (w *writable) choose(p project, current app.Release, change *client.Change)
 			}
 		}
 	}
+	for _, folder := range current.Persist {
+		if p.persist.keeps && app.Overlaps(folder, next.Scratch) {
+			return fmt.Errorf("%s is persisted, and cannot overlap a scratch folder: name one beside it, or first take it off with --persist none", folder)
+		}
+	}
 	for _, kind := range kinds {
 		var offered []string
 		if kind.keeps {
