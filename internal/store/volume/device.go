@@ -55,7 +55,12 @@ var pinMountNamespace = sync.OnceValues(func() (int, error) {
 func loopNumber(name string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount) }
 
 // AddDevice spares a mount with that DeviceName the making of its device, which takes longer than all the rest. It takes no device from anybody.
-func AddDevice(name string) { _ = controlLoop(unix.LOOP_CTL_ADD, loopNumber(name)) } // the mount tries again
+// One that is not mounted in time, as after a refused claim, is removed again.
+func AddDevice(name string) {
+	if number := loopNumber(name); controlLoop(unix.LOOP_CTL_ADD, number) == nil { // or the mount tries again
+		time.AfterFunc(loopLinger, func() { _ = controlLoop(unix.LOOP_CTL_REMOVE, number) })
+	}
+}
 
 func mountOnOwnDevice(name, dir, options string) error {
 	if _, err := pinMountNamespace(); err != nil {

@@ -36,6 +36,15 @@ func init() {
 	})
 }
 
+func TestADeviceThatNoMountTakesIsRemoved(t *testing.T) {
+	t.Parallel()
+	name := t.TempDir()
+	AddDevice(name)
+	require.Eventually(t, func() bool {
+		return unix.Access("/sys/block/loop"+strconv.Itoa(loopNumber(name)), unix.F_OK) != nil
+	}, patience, poll)
+}
+
 func TestANodeThatIsKilledWithItsHelperEnds(t *testing.T) {
 	defer removeIdleDevices()
 	for range 20 {
