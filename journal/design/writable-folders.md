@@ -27,4 +27,4 @@ Git's placeholders are not copied, and no record is written until a file is. Oth
 **An image's home.** Docker takes `HOME` from `/etc/passwd`. Doing so always would make nearly every image's home read-only, for the sake of a `.bashrc`. Persisting it would copy whole package trees to three replicas.
 So it counts only if it has more than what distributions and package managers leave, and `deploy` says so.
 
-**Limits.** An app that renames a folder in `/data/.persisted` boots at its next wake, with a new one. If it also makes another of that name, the wake shows that one. Copying large folders was not timed.
+**Limits.** An app that renames a folder in `/data/.persisted` boots at its next wake, with a new one. If it also makes another of that name, the wake shows that one. With 3,000 files and 73 MB, on three nodes with their data in memory, a first deploy took 11 s, one with a changed file 5.6 s with its upload, and a restart 0.4 s.
