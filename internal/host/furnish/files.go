@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // eachFolder visits top and the folders below it, with all their entries but folders. fs.WalkDir would refuse names that are not UTF-8.
@@ -63,9 +65,9 @@ type version struct {
 	Digest string
 }
 
-var absent, unknown = version{}, version{Size: -1}
+var absent, unknown, inUse = version{}, version{Size: -1}, version{Size: -2}
 
-// versionOf returns unknown for what cannot be read. A file is read only if it has one of the sizes.
+// versionOf returns unknown for what cannot be read, and inUse for what is being written. A file is read only if it has one of the sizes.
 func versionOf(root *os.Root, name string, sizes ...int64) version {
 	info, err := root.Lstat(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -83,8 +85,17 @@ func versionOf(root *os.Root, name string, sizes ...int64) version {
 	hash := sha256.New()
 	if _, err := io.CopyN(hash, file, info.Size()); err != nil {
 		return unknown
+	} else if isBeingWritten(file, info) {
+		return inUse
 	}
 	return version{info.Size(), hex.EncodeToString(hash.Sum(nil))}
+}
+
+// isBeingWritten reports whether a file has changed since before, or is open for writing, as it may be in a version that still runs.
+func isBeingWritten(file *os.File, before fs.FileInfo) bool {
+	_, leaseErr := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK) // it ends as the file is closed
+	now, err := file.Stat()
+	return errors.Is(leaseErr, unix.EAGAIN) || err != nil || !now.ModTime().Equal(before.ModTime())
 }
 
 func digestOf(text string) string {

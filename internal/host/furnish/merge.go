@@ -32,7 +32,7 @@ type record struct {
 	Merged string
 	// Brought has the latest version of each file, by the digest of its path.
 	Brought map[string]version
-	// Preceded has the files that were there before a release brought the same. They stay the app's.
+	// Preceded has the files that were there before a release brought the same, or were being written then. They stay the app's.
 	Preceded map[string]bool `json:",omitempty"`
 }
 
@@ -109,7 +109,7 @@ func (m *merger) mergeFolder(shown, from, to string, entries []fs.FileInfo) erro
 		}
 		n.is = versionOf(m.data, to+name, n.last.Size, n.new.Size)
 		isStock[info.Name()] = n.is == n.last && !m.Preceded[key] || n.is == n.new
-		if n.is == n.new && n.is != n.last {
+		if n.new != n.last && (n.is == n.new || n.is == inUse) {
 			m.Preceded[key] = true
 		}
 		hasChanged = hasChanged || n.is != absent && !isStock[info.Name()]
@@ -134,7 +134,8 @@ func (m *merger) mergeFolder(shown, from, to string, entries []fs.FileInfo) erro
 			return err
 		}
 		place := to + name
-		if hasChanged || n.is != n.last || n.is != absent && len(own) > 0 || isNamedAfter(n.info.Name(), own) {
+		if hasChanged || n.is != n.last || n.is != absent && len(own) > 0 || isNamedAfter(n.info.Name(), own) ||
+			versionOf(m.data, place, n.is.Size) != n.is { // the last version may have written it meanwhile
 			place, m.setAside = onVolume(asideDir)+shown+name, append(m.setAside, shown+name)
 			if err := m.clearWay(place); err != nil {
 				return err

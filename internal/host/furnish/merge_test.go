@@ -91,6 +91,32 @@ func TestAFileStaysTheAppsAfterAReleaseHasHadACopyOfIt(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsOpenForWritingKeepsItsPlace(t *testing.T) {
+	for _, c := range []struct {
+		app, second string
+		flag        int
+		want        string
+	}{
+		{"", "db=2", os.O_RDWR, "db=1"},
+		{"", "db=1 db-wal=2", os.O_RDWR, "db=1"},
+		{"db=x", "db=x", os.O_RDWR, "db=x"},
+		{"", "db=2", os.O_RDONLY, "db=2"},
+	} {
+		data := newRoot(t)
+		deploy(t, data, "db=1")
+		edit(t, data, persisted, c.app)
+		held, err := data.OpenFile(persisted+"/db", c.flag, 0)
+		require.NoError(t, err)
+		require.Equal(t, c.flag == os.O_RDWR, deploy(t, data, c.second) != "")
+		require.Equal(t, c.want, contents(data, persisted))
+		require.NoError(t, held.Close())
+		if c.app != "" {
+			deploy(t, data, "db=1")
+			require.Equal(t, c.want, contents(data, persisted), "after a rollback")
+		}
+	}
+}
+
 func TestRandomReleasesLoseNoFileOfEitherSide(t *testing.T) {
 	random, names := rand.New(rand.NewPCG(1, 2)), strings.Fields("a b c d/a d/b d/e/a")
 	data, own, shipped := newRoot(t), map[string]string{}, map[string]string{}
