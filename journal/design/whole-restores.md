@@ -89,7 +89,7 @@ The likely reader was someone's `ps`: reading a process's arguments from outside
 - **Memory.** An awake part holds all of its image, where it held what it had touched. So a load is booked only while a quarter of the node stays free.
 - **A known route.** It waits for all pages, where it waited for its working set.
 - **The working set learns nothing in a whole wake.** It is kept, for the wakes of a burst that the backlog leaves to paging. Forgetting it was weighed: those would then start with nothing.
-- **Damage is met sooner.** At first that cost a boot, for a page that might never be needed. Now the wake starts over with paging, each time, until that page is replaced.
+- **Damage is met sooner.** At first that cost a boot, for a page that might never be needed. Now the wake starts over with paging, each time, until that page is replaced. So it does if over 256 pages must be fetched, or if forks that do not inherit need more room than there is: see [what a test found](../runs/breaking-pages.md).
 
 ## Not built
 
