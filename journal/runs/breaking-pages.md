@@ -21,6 +21,7 @@ The program has four threads in each process. They write, check, discard, protec
 | Trial | Wakes | Wrong or cold |
 |---|---|---|
 | One process, a parent with two workers, and three generations, moved at random among `193cba1`, a node that loads whole and one that pages; then with all upgraded | 571 | 0 |
+| The same after the three fixes | 427 | 0 |
 | 420 MB, mostly paged and streamed, and two families near their limits | 595 | 0 |
 | The twin test: 120 seeds as it is, and 50 with every wake whole | | 0 |
 | The tests of `capture` and `fdstate` with every wake whole | | Only the five that count faults or bytes read failed |
@@ -35,7 +36,8 @@ One damaged page beside a paused standby costs a whole wake 3.3 s, the fetch's t
 |---|---|
 | `inBallast` in both `TestLateImageDamage…` | As strict. **But** the tests of damaged replicas search raw volume blocks with it, found nothing, and failed. They have the old search back |
 | `harness.Paged` in those two, `TestNothingLeavesAFork…` and `TestASlowDiskRefuses…` | As strict |
-| `TestReadsThatHangOnTheHome` | Missed: a whole stack reads no image, so it failed. It is paged now. That run's first try then missed the 10 s deadline, by 2 and 5 s at a load over 300. Beside the unpaged test as a control it took 5.6 and 7.1 s, and the control 6.1 |
+| `TestReadsThatHangOnTheHome` | Missed: a whole stack reads no image, so it failed. It is paged now. That run's first try then missed the 10 s deadline, by 2 and 5 s at a load over 300. Beside the unpaged test as a control it took 5.6 and 7.1 s, and the control 6.1. Ten more took 5.3 to 9.4 s, so its margin is thin on a busy machine |
+| `harness.Paged` in `TestAWakeIsTimedToItsFirstAnswer` | As strict: its premise is back, and no assertion changed |
 | Both `TestAFirstWakeKnows…` in `host` | They count faults, of which a whole wake has none. Paged now |
 | `test/compat` | Real runtimes were no longer paged. The light runtimes, both races of visits and sleeps, and the workers under a limit now run both ways |
 | `test/chaos` | Its witness is small enough to be loaded whole. A paged run is added, under `long` |
