@@ -137,7 +137,7 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [earlier-node-removes-domain](bugs/open/earlier-node-removes-domain.md) | B | A node of an earlier release that was drained while cut off, and returns to an upgraded cluster with no restart, can remove a domain that its app goes on serving | partly fixed |
+| [earlier-node-removes-domain](bugs/open/earlier-node-removes-domain.md) | B | A node of an earlier release that returns to an upgraded cluster, with no restart or after a week, or joins as the upgrade ends, can remove a domain that its app goes on serving | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
