@@ -100,6 +100,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Memory | [breaking-pages](runs/breaking-pages.md) | No wrong page came. Whole loads had three outages, two failing tests, and had taken paging out of many others. Stands: yes. |
 | Tests and measurements | [breaking-builds](runs/breaking-builds.md) | A model that wrote none of it read the changed tests, and tried builds on real nodes: what went wrong was fixed. |
 | Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried [the design](../design/time-asleep.md) on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
 | Tests and measurements | [breaking-deploys](runs/breaking-deploys.md) | A model that wrote none of these fixes tried them on real nodes, and found one loss, several wrong answers and one regression. |
@@ -137,7 +138,7 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [earlier-node-removes-domain](bugs/open/earlier-node-removes-domain.md) | B | A node of an earlier release that was drained while cut off, and returns to an upgraded cluster with no restart, can remove a domain that its app goes on serving | partly fixed |
+| [earlier-node-removes-domain](bugs/open/earlier-node-removes-domain.md) | B | A node of an earlier release that returns to an upgraded cluster, with no restart or after a week, or joins as the upgrade ends, can remove a domain that its app goes on serving | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
