@@ -111,7 +111,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
 | Tests and measurements | [breaking-life-cycle](runs/breaking-life-cycle.md) | A model that wrote none of [it](../design/life-cycle.md) tried it on real nodes, and found no loss or wrong answer, two older outages and one boot too many. |
 | Tests and measurements | [breaking-links-and-devices](runs/breaking-links-and-devices.md) | A tester, a model, tried both fixes on second inputs beside `193cba1`; one chain of links broke, and device numbers still change after a restart on a shared machine. |
-| Tests and measurements | [breaking-log-and-folders](runs/breaking-log-and-folders.md) | The log of format 4 lost nothing. Persisted folders lost data in two ways, both fixed, and a timer's query now loses its race with the first request more often. |
+| Tests and measurements | [breaking-log-and-folders](runs/breaking-log-and-folders.md) | The log of format 4 lost nothing. Persisted folders lost data in three ways, all fixed, and a timer's query now loses its race with the first request more often. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
 | Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |

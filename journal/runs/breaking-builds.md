@@ -33,6 +33,23 @@ The tester changed one: `TestBuilds/large` now looks for sharing between the sec
 | One node upgraded of three, old and new clients, 12 deploys, then moves, the rest of the upgrade and a rollback | The app always served its last accepted release |
 | 19 small repositories, some with a byte order mark, CRLF or UTF-16 | Read as clean ones |
 
+## Masks, by a second tester
+
+This one is a model too, and wrote none of it. It found no wrong or empty file, on three real nodes. The app compared each of its files with what it should hold,
+and kept two native libraries (one borrowed), a shared and a private mapping and a folder open. It had persisted and scratch folders.
+
+| Tried | Result |
+|---|---|
+| Four releases and three rollbacks, each with a sleep and a move | Right each time, from the image. No write to the persisted folder was lost |
+| The home killed while the app slept, and then all nodes | Right, from the image. A kill straight after the sleep gave a boot, also right |
+| The home (twice) or a replica killed with 66 to 184 of about 1,500 masks made | The deploy failed and said so. That node served the last release whole, and the next deploy worked |
+| The lender's folder deleted on two replicas, then a move, a deploy and a rollback to the lender | Right |
+| 13 releases, built with a grace of 20 s and a sweep every 3 s | The second was collected, and the first kept as a lender. A wake and a rollback were right on every node |
+
+`TestBuilds/large` is **looser, on purpose**: it no longer asks that the second release shares with the upload, as the product no longer does that. It asks as much of the third, and a unit test that an upload lends nothing.
+
+By reading, not tried: when a whole folder of masks has been lost, mending writes them in place. A kill then can leave a few that show as empty files until the next check.
+
 ## Left
 
 - Until all nodes are upgraded, a build or a site is refused with `unknown field "path"` or a 404, which does not say to upgrade.

@@ -1,6 +1,6 @@
 # Breaking the single sync, the shorter wake and writable folders
 
-Topic: Tests and measurements. The log of format 4 lost nothing. Persisted folders lost data in two ways, both fixed, and a timer's query now loses its race with the first request more often.
+Topic: Tests and measurements. The log of format 4 lost nothing. Persisted folders lost data in three ways, all fixed, and a timer's query now loses its race with the first request more often.
 
 The tester is a model, and wrote none of the code under test. The machine's load was between 50 and 570.
 
@@ -35,6 +35,18 @@ The tester is a model, and wrote none of the code under test. The machine's load
 - **Folders.** Open, mapped and deleted files and a SQLite log lasted through sleeps and moves. Persisted files lasted through a restore to the same app and to another, a wider path, `none`, rollbacks and a killed home.
 - **A link in `/opt` that is pointed outside `/opt` and `/usr`** gives "not found" in `193cba1` too. In both, a restart helps only if the link was given to `--share`. It is no regression.
 
+## The merge rule, by a second tester
+
+This one is a model too. It found one more loss, now fixed: [with `--overlap`, a deploy replaced a file that the running version held open](../bugs/fixed/open-file-replaced-in-overlap.md).
+Slow and failing `release:` lines now lose no write, with the app awake or asleep, and with or without `--overlap`. Reading the two earlier fixes showed no other hole.
+
+| Changed test | Verdict |
+|---|---|
+| `TestEnvironmentOrder` and `TestServersAreToldToTrustTheProxy` expect the proxy's IPv6 address too | As strict: both still compare whole values |
+| `imageBringsItsOwnRoot` | Stricter: it only gained a case |
+| `test/known/containers/` is deleted | Rightly. Its one script showed a bug that is fixed, and says "right" when run unchanged. A unit test covered a working folder below `/data`, and now covers one below `/tmp` too |
+| `TestWithoutAShardsQuorumDomainsAnswerAndMovedOnesDoNotGoBack` takes a fresh context for its last requests | As strict. They must still get 503, which a request that times out does not. Only the earlier removal's time no longer counts against them |
+
 ## Not tried
 
-A real disk's power loss, a disk that lies about a sync, folders of container images, `--overlap` with persisted folders, and a merge that fills the volume.
+A real disk's power loss, a disk that lies about a sync, folders of container images, and a merge that fills the volume.

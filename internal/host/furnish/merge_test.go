@@ -147,6 +147,8 @@ func TestScratchAndAWorkingFolderAreMadeForEachStart(t *testing.T) {
 	require.NoError(t, job.do(files, data, temp, nil))
 	require.Equal(t, "a=1 d/b=2", contents(temp, ".scratch/var/cache"))
 	require.DirExists(t, data.Name()+"/my/work")
+	require.NoError(t, Job{WorkDir: "/tmp/my/work"}.do(files, data, temp, nil))
+	require.DirExists(t, temp.Name()+"/my/work")
 
 	require.NoError(t, os.Truncate(files.Name()+"/var/cache/a", maxScratchBytes+1))
 	require.ErrorContains(t, job.do(files, data, newRoot(t), nil), "over 64 MiB in /var/cache")
