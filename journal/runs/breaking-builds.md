@@ -48,7 +48,8 @@ and kept two native libraries (one borrowed), a shared and a private mapping and
 
 `TestBuilds/large` is **looser, on purpose**: it no longer asks that the second release shares with the upload, as the product no longer does that. It asks as much of the third, and a unit test that an upload lends nothing.
 
-By reading, not tried: when a whole folder of masks has been lost, mending writes them in place. A kill then can leave a few that show as empty files until the next check.
+By reading, not tried: when a whole folder of masks has been lost, mending wrote them in place, so a kill could leave a few that showed as empty files until the next check.
+The folder is now made under the spare name and renamed. `TestLostMasksComeBackAllAtOnce` saw 1 mask of 2,000 before that. No second tester has read this fix.
 
 ## Left
 

@@ -45,22 +45,35 @@ func Update(dir string, replaced []string) (changed bool, err error) {
 	}
 	_, err = os.Lstat(masks)
 	u := &update{dir: dir, masks: masks, replaced: replaced, isNew: errors.Is(err, fs.ErrNotExist)}
+	u.spare = filepath.Join(filepath.Dir(masks), spareName)
 	if u.isNew {
-		u.others.SetLimit(makers)
-	} else {
-		u.others.SetLimit(0) // there is one spare
+		return true, u.makeAll()
 	}
+	u.others.SetLimit(0) // there is one spare
 	err = u.folder(".")
-	err = cmp.Or(err, u.others.Wait())
-	return u.isNew || u.changed, err
+	return u.changed, err
 }
 
 type update struct {
 	dir, masks     string
+	spare          string // where masks are made, since one that is half made would show zeros
 	replaced       []string
 	isNew, changed bool
 	// others take whole folders, since files that are made in one wait for each other.
 	others errgroup.Group
+}
+
+func (u *update) makeAll() error {
+	if err := os.RemoveAll(u.spare); err != nil {
+		return err
+	}
+	masks := u.masks
+	u.masks = u.spare
+	u.others.SetLimit(makers)
+	if err := cmp.Or(u.folder("."), u.others.Wait()); err != nil {
+		return err
+	}
+	return os.Rename(u.spare, masks)
 }
 
 func (u *update) folder(name string) error {
@@ -96,11 +109,10 @@ func (u *update) file(name string, entry fs.DirEntry) error {
 		return write(path, file)
 	case !fits(path, file) || slices.Contains(u.replaced, name):
 		u.changed = true
-		spare := filepath.Join(filepath.Dir(u.masks), spareName) // a mask that is half made would show zeros
-		if err := cmp.Or(os.RemoveAll(spare), write(spare, file)); err != nil {
+		if err := cmp.Or(os.RemoveAll(u.spare), write(u.spare, file)); err != nil {
 			return err
 		}
-		return os.Rename(spare, path)
+		return os.Rename(u.spare, path)
 	}
 	return nil
 }
