@@ -71,6 +71,7 @@ beside one ordinary reader of 512 KiB. Three runs of 0.3 s each, on a busy machi
 
 So two apps' faults could stop every working set and every sync of the log. Faults now use the ordinary class, as they do anyway on disks without that scheduler. The price is that a chain is slower beside a stream.
 The storms above are from before this change. Fifteen earlier ones, on a shared disk, showed no difference (1.03, from 0.80 to 1.32).
+Nor did [three paired runs on a quiet machine](../runs/whole-or-paged.md), beside whole loads: p50 54, 66 and 58 ms in the ordinary class, and 65, 62 and 56 in the real-time one. Those runs also time this fault path alone.
 
 ## Other scenarios
 
@@ -85,7 +86,7 @@ Small runs on a very busy machine, one each and two for `burst`, so they show li
 | `burst` of 12, 36 wakes: p50; slowest | 401, 360; 868, 1,327 | 286, 248; 623, 404 |
 | `small`, 18 wakes: p50; slowest; MB resident | 354; 2,247; 78 | 389; 1,612; 112 |
 
-A disk that is short of requests pays for the third more reads, so its tail may be worse.
+A disk that is short of requests pays for the third more reads, so its tail may be worse. With whole loads too, it [is worse than `193cba1`'s](../runs/what-whole-loads-cost.md), by about twice at p90; the two changes were not timed apart there.
 
 ## What is left
 

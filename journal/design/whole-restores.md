@@ -48,6 +48,9 @@ It is of two kinds. Heaps of 256 MB and more are random here, and are still page
 That is the disk or the host, not the unpacking. `mq-deadline` holds ordinary reads back while a real-time one is in flight, and faults read in that class. Two chains of such reads
 held a bulk reader up for 300 ms in a trial of their own, so faults now read in the ordinary class.
 
+**Beside the new fault path,** whole loads [still pay in this storm](../runs/whole-or-paged.md): p50 54, 66 and 58 ms against 81, 91 and 77 for paging alone, and a slowest tenth of 147, 178 and 212 against 190, 227 and 250.
+The slowest wake is no better. So both stay.
+
 **The roofline.** The median app waited 18 to 25 ms for its pages after a rebuild of 8, in a wake that read 45 MB. The disk alone needs 16 to 20 ms for those. So on random heaps a load is bound by the disk, and within about one and a half times its floor.
 On objects it is bound by the cores. `go test ./internal/engine/pager -bench Whole` on an overloaded machine read 52 MB for 238, and took 4.3 µs of CPU a page: 2.4 to place it, 1.4 to unpack and check it, and 0.2 to read it. The estimated floor is 1.3.
 
@@ -87,7 +90,8 @@ The likely reader was someone's `ps`: reading a process's arguments from outside
 ## What it costs
 
 - **Memory.** An awake part holds all of its image, where it held what it had touched. So a load is booked only while a quarter of the node stays free.
-- **A known route.** It waits for all pages, where it waited for its working set.
+- **A known route.** It waits for all pages, where it waited for its working set. That is the likely reason why, with random heaps of 128 MB, a lone wake takes 74 ms where `193cba1` took 44,
+  and [a burst and a slow disk are slower too](../runs/what-whole-loads-cost.md). The rule does not ask what paging would have cost.
 - **The working set learns nothing in a whole wake.** It is kept, for the wakes of a burst that the backlog leaves to paging. Forgetting it was weighed: those would then start with nothing.
 - **Damage is met sooner.** At first that cost a boot, for a page that might never be needed. Now the wake starts over with paging, each time, until that page is replaced. So it does if over 256 pages must be fetched, or if forks that do not inherit need more room than there is: see [what a test found](../runs/breaking-pages.md).
 
