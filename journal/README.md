@@ -127,6 +127,8 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
+| Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
+| Tests and measurements | [whole-or-paged](runs/whole-or-paged.md) | In a light storm, whole loads cut the median to 0.7 of paging alone, and do not shorten the slowest wake. Stands: yes. |
 
 ## Bugs
 
