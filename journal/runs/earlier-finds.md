@@ -49,3 +49,24 @@ Of storage's eight, only `bad_sector_wal_cut` was run on `193cba1`. The unchange
 160 of them ran once more: the losses and wrong answers but for the two outdated ones, whose twins were right; the unit's; and all of storage (with the password), backups, images, lifecycle, proxy and tenants. 157 were right.
 `reset_socket_fails_restart` and `mremap_fails_after_wake` were as above. `bad_sector_wal_cut` had all its rows, but could not tell, since the damaged sector was never read.
 In five more runs it was right five times. `193cba1`, beside it, was right twice and could not tell three times, once for that reason.
+
+## Again on `da09a7d2`
+
+After the rewrites of the pager, the image and log formats, a stack's life cycle and the sandboxes' mounts, 139 scripts ran unchanged, six to ten at a time, at a load of about 45 to 100.
+133 were right at the first try, and none shows a regression. They were the finds of `193cba1`, now with the refusals, a zone's repair and certificates; all of storage (with the password) and images;
+and a choice from lifecycle, backups, proxy, cluster, jobs and tenants. Each that was right ran once.
+
+| Not right | What it said | Why |
+|---|---|---|
+| load/`full_link_cuts_neighbours` | **The bug**: 2 of the overloading app's 1,124 downloads were cut. The neighbour lost nothing | It fits [the open bug](../bugs/open/full-link-cuts-downloads.md), but was not traced. Two more runs and the control were right |
+| apps/`database_url_breaks_asyncpg` | **The bug**, as at `193cba1`. The control is right | [The URL keeps `sslmode`](../design/extensions.md) |
+| lifecycle/`reset_socket_fails_restart` | **The bug**: the app loses its memory, and the cache is kept | Outdated, as above |
+| apps/`folders_dated_1970`, images/`mremap_fails_after_wake` | They cannot tell | Outdated, as above. Their twins were not run |
+| outside/`shard_outage_reissues` | No verdict within 240 s | The limit was too short: a right run waits for 340 s. With more time it was right, as was its control |
+
+The two experiments came out as above. `drain_refuses_uploads` is now right, and so is `known22_shared_file_locks`.
+
+Four of images' scripts are right because the app was stopped cleanly and told, so they check no wake: `small_differences`, `tmp_listing_repeats`, `mapped_read_only_file_boots` and `full_unix_socket_boots`.
+The first three are so at `193cba1` too. The last woke there, and now boots in 4 of 4 runs, since [no thread is stopped inside a transfer](../bugs/fixed/finisher-stops-unwinding.md).
+
+Not run: `mend_deletes_good_files`; `postgres_17_index_fails_backup` and `valkey_timers_stop`, which need other servers; and the other finds of `5369cf9`.
