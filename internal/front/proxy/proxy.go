@@ -30,6 +30,7 @@ import (
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/stack"
+	"tidewell/internal/wait"
 )
 
 // MaxHeaderBytes bounds a request's header.
@@ -145,5 +146,9 @@ func (p *Proxy) Server() *http.Server {
 	}
 }
 
-// Shutdown stops serving other nodes, once their requests have ended or ctx has.
-func (p *Proxy) Shutdown(ctx context.Context) error { return p.homeSide.Shutdown(ctx) }
+// Shutdown stops serving other nodes, once their requests have ended or ctx has. Call it when the stacks have left.
+// It first turns requests away for as long as one may still be sent here, since an entry cannot repeat one that met a closing stream.
+func (p *Proxy) Shutdown(ctx context.Context) error {
+	wait.For(ctx, 2*route.TrustTime)
+	return p.homeSide.Shutdown(ctx)
+}

@@ -35,6 +35,7 @@ type rig struct {
 	entry   int
 	server  *httptest.Server // of the entry
 	app     *httptest.Server
+	proxies []*proxy.Proxy
 	cutOff  bool         // the entry reaches the home only through the third proxy
 	lag     atomic.Int64 // how long the entry leaves a new connection unread, as a time.Duration
 	reached atomic.Int64 // requests that the app has seen
@@ -42,6 +43,7 @@ type rig struct {
 	streams atomic.Int64 // passes that were said to be streams
 	status  atomic.Int64 // the last that the stack was told of
 	moving  atomic.Bool  // the stack is being handed over
+	gone    atomic.Bool  // the home turns requests away
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate  func(context.Context) (stack.Answer, error)
@@ -110,10 +112,13 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 		p := proxy.New(proxy.Options{Router: route.New(r, r, "localhost"), Peers: transport, HandsOver: r.handsOver, Admit: func(context.Context, stack.Ask) (proxy.Pass, error) {
 			if err := r.admit(); err != nil {
 				return nil, err
+			} else if r.gone.Load() && transport.Self() == homeID {
+				return nil, stack.ErrUnavailable
 			}
 			r.passes.Add(1)
 			return r, nil
 		}, Observe: func(o proxy.Observation) { r.observe(o) }})
+		r.proxies = append(r.proxies, p)
 		if i == entry {
 			server := httptest.NewUnstartedServer(nil)
 			server.Config = p.Server()

@@ -25,8 +25,8 @@ import (
 
 const (
 	cacheEntries = 16384
-	// trustTime is how long after its last answer a home gets requests without being asked where the app is.
-	trustTime = 500 * time.Millisecond
+	// TrustTime is how long after its last answer a home gets requests without being asked where the app is.
+	TrustTime = 500 * time.Millisecond
 )
 
 // ErrNoApp means that a quorum of the directory knows no such app.
@@ -99,11 +99,11 @@ var started = time.Now()
 func sinceStart() int64 { return int64(time.Since(started)) }
 
 // Answered notes that the app has just answered a request at this home.
-func (h *Home) Answered() { h.trustedUntil.Store(sinceStart() + int64(trustTime)) }
+func (h *Home) Answered() { h.trustedUntil.Store(sinceStart() + int64(TrustTime)) }
 
 // Silent returns how long ago that was.
 func (h *Home) Silent() time.Duration {
-	return time.Duration(sinceStart()-h.trustedUntil.Load()) + trustTime
+	return time.Duration(sinceStart()-h.trustedUntil.Load()) + TrustTime
 }
 
 // Doubt makes the next request ask where the app is.

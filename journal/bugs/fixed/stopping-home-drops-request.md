@@ -1,0 +1,19 @@
+# A request that is sent to a home just as it ends an orderly stop gets a 502.
+
+Status: fixed. Rank C.
+
+**How it showed.** `TestRestartingWholeZonesLosesNoRequestAndNoImage` failed once in CI, half a second into a zone's stop. The entry logged "read response: unexpected EOF". Six copies of that test, run side by side for five minutes, did not repeat it.
+
+**Cause,** by reading. An entry trusts a home for 500 ms after its last answer, and sends to it over a kept stream. Go's server closes idle streams at `Shutdown`, and drops a request that it has just read.
+The entry cannot tell that from a crash. A stop that takes under 500 ms is inside that trust.
+
+**Fix.** Once its stacks have left, the node turns requests away for twice that time, and only then closes the streams. Each orderly stop takes a second longer.
+
+| Considered | Why not |
+|---|---|
+| Writing a refusal into each idle stream before closing it | It needs no clock, but misses streams that are dialled and not yet accepted |
+| Repeating the request | It may have reached the app |
+
+An entry that stalls for half a second between choosing the home and writing can still meet the close.
+
+**Test.** `TestAHomeThatStopsDropsNoRequestThatWasOnItsWay`. Without the fix its first version got a 502 in 20 of 20 runs.
