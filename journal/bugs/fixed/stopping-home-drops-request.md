@@ -2,7 +2,7 @@
 
 Status: fixed. Rank C.
 
-**How it showed.** `TestRestartingWholeZonesLosesNoRequestAndNoImage` failed once in CI, half a second into a zone's stop. The entry logged "read response: unexpected EOF". Six copies of that test, run side by side for five minutes, did not repeat it.
+**How it showed.** `TestRestartingWholeZonesLosesNoRequestAndNoImage` failed once in CI, half a second into a zone's stop. The entry logged "read response: unexpected EOF". Six copies of that test, run side by side for six minutes, repeated it once.
 
 **Cause,** by reading. An entry trusts a home for 500 ms after its last answer, and sends to it over a kept stream. Go's server closes idle streams at `Shutdown`, and drops a request that it has just read.
 The entry cannot tell that from a crash. A stop that takes under 500 ms is inside that trust.
