@@ -27,3 +27,23 @@ No assertion, limit or seed of these changed. See [whole restores](../design/who
 | Both `TestLateImageDamage…`, and `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` | Small parts are paged, and twelve wakes take the ballast out of their working sets | A whole load reads all, and leaves the working set as it is. They run with `harness.Paged` too |
 
 Their twins for the whole path are in `test/faults/whole_test.go`.
+
+## Changes since `3e58dfab`
+
+The reader is a model that wrote none of them. It read them at `15ba80a5`, and ran nothing.
+
+| What | Verdict |
+|---|---|
+| `test/faults`: `disk`, `fork`, `image`, `slow` | As strict. Four tests run with `harness.Paged`, and so not with the default; the slow one is `TestReadsThatHangOnTheHome` |
+| `test/chaos/chaos_test.go`, `test/harness` | As strict, with the same seed and rates. The small witness now mostly loads whole, so chaos with every part paged runs only under `long` |
+| `test/compat` | Stricter: four tests run both whole and paged. One waits for its 16 workers before the sleep, so it no longer sleeps among their forks |
+| `files_test.go` of `host` and of `sandbox` | Stricter, by new cases. `host` has no `start` or `usage` test file |
+| Pager: `ahead_test.go`, `pager_test.go` | The same limits. Two tests now run in parallel |
+| Pager: `twin_test.go` | **Less paging:** one wake in 4 is eager, where it was one in 12. Seeds and rounds are the same, so about 18% fewer wakes are paged, and three times as many are whole |
+| Pager: `WatchForever` | **An easier set-up,** with the same limits. It stops the clock, so real time no longer ends a burst in the tests that use it. That is what its comment always said |
+| Pager: `record_test.go` | **Looser:** a route of 400 pages gets five wakes to be learned, where it had three. Three are now asked of 200 pages |
+| Pager: `calls_test.go` | As strict: with hidden reports, no page may be pending and no move may wait |
+| `proxy/rig_test.go` | As strict: it gains a switch, which is off by default |
+| `polled_file_looks_changed.py`, deleted | Covered in its cause: `TestReadOnlyFilesKeepTheirNumbersThroughASleep` compares device and inode numbers over one sleep. It compares no times, and runs no `fs.watchFile`. Regaining numbers at a restart is tested only under `long` |
+| `e25e3e3d`, the lost folder of masks | Right for a kill. The rename comes before the sync, so it promises nothing for a power cut. A spare folder left by a kill counts in the release's size until the next mend |
+| `9f40258e`, the stopping home | Right for apps that run. **Static sites seem not to be covered:** `Manager.Site` does not ask whether the node is closing, so a site is still served during the wait. Each answer renews the entry's trust, and a request can still meet the close. The new test has no site |
