@@ -49,7 +49,7 @@ That is the disk or the host, not the unpacking. `mq-deadline` holds ordinary re
 held a bulk reader up for 300 ms in a trial of their own, so faults now read in the ordinary class.
 
 **Beside the new fault path,** whole loads [still pay in this storm](../runs/whole-or-paged.md): p50 54, 66 and 58 ms against 81, 91 and 77 for paging alone, and a slowest tenth of 147, 178 and 212 against 190, 227 and 250.
-The slowest wake is no better. So both stay.
+The slowest wake is no better. So both stay. [Against `193cba1`](../runs/storms-beside-193cba1.md), with standbys, the two together take a quarter off this storm's median, not half.
 
 **The roofline.** The median app waited 18 to 25 ms for its pages after a rebuild of 8, in a wake that read 45 MB. The disk alone needs 16 to 20 ms for those. So on random heaps a load is bound by the disk, and within about one and a half times its floor.
 On objects it is bound by the cores. `go test ./internal/engine/pager -bench Whole` on an overloaded machine read 52 MB for 238, and took 4.3 µs of CPU a page: 2.4 to place it, 1.4 to unpack and check it, and 0.2 to read it. The estimated floor is 1.3.

@@ -30,7 +30,7 @@ No first request was missed. Each bold row is worse in all three pairs, though o
 
 The likely cause is [whole loads](../design/whole-restores.md), but no run here had them switched off. A random heap of 128 MB on a known route is near their worst case:
 it does not pack, it is small enough to be loaded whole, and its working set would have served. On a slow disk [the fault path's added reads](../design/faults-without-convoys.md#other-scenarios) may count too.
-Full-size heaps, which are paged, were not run.
+Full-size heaps, which are paged, were not run in these scenarios.
 
 In three runs (old's first and third, new's first) `tidelab` ended with an error after `slow-disk`'s last storm, because it could not remove its `blkio` cgroup: "device or resource busy".
 Their answers were checked, but the closing count of acknowledged rows was skipped. The cause was not looked for.

@@ -4,9 +4,16 @@ Status: open. Rank C9.
 
 From the developers' own runs and reading; they are models. It is known bug 45.
 
-**How it showed.** The p99 is 660 to 690 ms for the mixed storm, about 1,300 ms for 13 kinds of app, and about 3,100 ms on two cores. The largest run had 827
+**How it showed.** At `68dcb90` the p99 was 660 to 690 ms for the mixed storm, about 1,300 ms for 13 kinds of app, and about 3,100 ms on two cores. The largest run had 827
 machines.
 
-**Cause,** from reading. [wake-roofline](../../design/wake-roofline.md) says where the time goes. Some late wakes are unexplained.
+**Now.** The runs of 1,000 wakes have not been repeated. In [short ones](../../runs/storms-beside-193cba1.md) of `e25e3e3d`, the slowest wake took 625 ms of 276 in `mixed-storm`, 481 of 78 in `variety`,
+and 1,712 of 63 in `full-storm`, whose p90 was 512. Only `variety`'s tail is better than `193cba1`'s.
+
+**Worse than `193cba1`,** [with random heaps of up to 128 MB](../../runs/what-whole-loads-cost.md): at p50 `lone` takes 1.7 times as long, for 2.5 times the CPU, `burst` 1.6 times, and `slow-disk` 2.1, as at p90.
+The likely cause is that a part is loaded whole even where its working set would serve. These three have not been run without whole loads; that comes first.
+
+**Cause.** In `full-storm` the slowest tenth spends 250 to 680 ms in the app's faults, and the worst tenth has 1,400 to 2,900 on the disk: the heaps are too large to load whole. [Loading their skeleton](../../design/skeleton.md) is untimed.
+In `mixed-storm` it spends about half in the app's and the servers' faults, and a third in the rebuild and its pages. In `variety` no one step leads. [storm-roofline](../../design/storm-roofline.md) has the floors.
 
 **Test.** `load/storm_misses_target.py` in `test/known`, expected to fail. It is a small storm on two cores; `tidelab bench` has the real ones.
