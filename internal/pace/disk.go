@@ -3,6 +3,7 @@ package pace
 import (
 	"cmp"
 	"context"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// backgroundCPU is what the background spends on each MB that it moves: finding, packing and checking pages.
 	backgroundCPU = 4 * time.Millisecond
 )
+
+var shallow = os.Getenv("SHALLOW") != ""
 
 // request is one read or write.
 type request struct {
@@ -72,6 +75,7 @@ type disk struct {
 	mu             postedMutex // guards everything else
 	faults, bulk   lane
 	backgroundBusy int
+faultAt time.Time
 	urgent         [2]activity        // of the two latest distinct stacks, latest first
 	demands        map[string]*demand // by stack
 	hurried        map[string]int     // callers of Hurry, by stack
@@ -162,6 +166,9 @@ func (d *disk) register(r *request) {
 func (d *disk) grantIn(l *lane, now time.Time) {
 	allowance := int64(max(d.speed.doneCost/d.speed.busySeconds*queueTarget.Seconds(), leastAllowanceBytes))
 	d.allowance.Store(allowance)
+	if shallow && l == &d.bulk && now.Sub(d.faultAt) < quietAfter {
+allowance = max(allowance/4, leastAllowanceBytes)
+}
 	defer func() { l.queued.Store(len(l.waiting) > 0) }()
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
@@ -189,6 +196,9 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 // start needs d.mu.
 func (d *disk) start(l *lane, r *request, now time.Time) {
 	d.account(now)
+	if r.class == Fault {
+d.faultAt = now
+}
 	l.running, r.began = append(l.running, r), now
 	if r.class >= Load {
 		d.backgroundBusy++

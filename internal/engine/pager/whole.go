@@ -3,6 +3,7 @@ package pager
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -36,7 +37,7 @@ func (p *Pager) isWhole() bool { return p.wholeMemories > 0 }
 
 // startWhole loads the tree whole if it may.
 func (p *Pager) startWhole() {
-	if p.opts.WholeWithin == 0 && !p.opts.Eager {
+	if os.Getenv("LAZY") != "" || p.opts.WholeWithin == 0 && !p.opts.Eager {
 		return
 	}
 	bequest := p.findBequest()

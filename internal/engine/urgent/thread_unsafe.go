@@ -7,6 +7,7 @@ package urgent
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"time"
 	"unsafe"
@@ -49,7 +50,9 @@ func Begin() (*Thread, error) {
 		return nil, fmt.Errorf("time a real-time thread: %w", errno)
 	}
 	t.restartTimer()
-	keepOrdinaryIO()
+	if os.Getenv("RTIO") == "" {
+keepOrdinaryIO()
+}
 	if err := promote(); err != nil {
 		t.End()
 		return nil, fmt.Errorf("make a real-time thread: %w", err)
