@@ -19,6 +19,8 @@ const readers = 8
 
 // forecast is a store's policy.Forecast.
 type forecast struct {
+	skeleton sync.Mutex // held while that is weighed or loaded
+
 	mu sync.Mutex // guards the fields below, and the windows' waiters
 	policy.Forecast
 	windows    []*window
@@ -110,6 +112,11 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	advice := st.forecast.Fault(p.watch.age(), position, st.lacking(), q.Prices)
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
+	}
+	if p.image.IsPacked(position) {
+		if within := st.forecast.SkeletonFault(q.Prices); within > 0 {
+			p.tasks.Go(func() { s.installSkeleton(at, within) })
+		}
 	}
 	if advice.Window.Size() > 0 && !slices.ContainsFunc(st.forecast.unreadable, advice.Window.Overlaps) {
 		w = &window{Range: advice.Window}

@@ -75,10 +75,11 @@ const (
 //
 // The zero value is ready. It is not safe for concurrent use.
 type Forecast struct {
-	last   time.Duration
-	faults int // of this burst
-	ranges map[Range]tally
-	recent [recentFaults]Range // what they brought
+	last           time.Duration
+	faults         int  // of this burst
+	skeletonFaults uint // among those
+	ranges         map[Range]tally
+	recent         [recentFaults]Range // what they brought
 
 	lost, lostAwake float64 // by the faults of this burst; by those since the wake has settled
 	advised         Rest
@@ -90,7 +91,7 @@ type tally struct{ all, worst int }
 // Fault notes a fault at a position, that long after the wake. The process lacks that many pages.
 func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > p.pause {
-		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[Range]tally{}, [recentFaults]Range{}
+		f.faults, f.skeletonFaults, f.lost, f.ranges, f.recent = 0, 0, 0, map[Range]tally{}, [recentFaults]Range{}
 	}
 	f.faults, f.last = f.faults+1, at
 	toCome, densities := min(max(float64(f.faults)/routineFaults, 1), horizon), f.count(position)
