@@ -13,7 +13,7 @@ Each variant ran beside the base with the same seed: 12 wakes of Node, Python an
 | Load the skeleton once its faults have cost half as much, at the policy's prices | `27a601f6` | 564 | 1,214 | 39 | 71 | 576 |
 | Price a window's pages as a large read's: a quarter of before | `42cad4e0` | 493 | 1,048 | 87 | 113 | 443 |
 | Both | `42cad4e0` | 460 | 1,024 | 84 | 123 | 521 |
-| **From 64 such faults on, load it if the node's backlog lets it end within four times their cost** | `be10f2f5`; with its test, `3897d423` | 429 | 822 | 44 | 89 | 480 |
+| **From 64 such faults on, load it if the node's backlog lets it end within four times their cost** | `be10f2f5`; with its test, as one commit, `3621a8fc` | 429 | 822 | 44 | 89 | 480 |
 
 The two middle rows ran beside each other, and not beside the base.
 

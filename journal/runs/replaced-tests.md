@@ -47,3 +47,17 @@ The reader is a model that wrote none of them. It read them at `15ba80a5`, and r
 | `polled_file_looks_changed.py`, deleted | Covered in its cause: `TestReadOnlyFilesKeepTheirNumbersThroughASleep` compares device and inode numbers over one sleep. It compares no times, and runs no `fs.watchFile`. Regaining numbers at a restart is tested only under `long` |
 | `e25e3e3d`, the lost folder of masks | Right for a kill. The rename comes before the sync, so it promises nothing for a power cut. A spare folder left by a kill counts in the release's size until the next mend |
 | `9f40258e`, the stopping home | Right for apps that run. **Static sites seem not to be covered:** `Manager.Site` does not ask whether the node is closing, so a site is still served during the wait. Each answer renews the entry's trust, and a request can still meet the close. The new test has no site |
+
+## The lab's own checks
+
+A second reader, a model, compared these with `193cba1`, and ran nothing.
+
+| Part | Verdict |
+|---|---|
+| `sim` | As strict. The four earlier guards keep their assertions, and five are added |
+| `bench`, `realapp` | The same checks, audit and loads. Slower polling can lengthen the rest before a storm |
+| `machine` | Each node now gets 8 cores of its own. Use `--node-cores 0` to compare with earlier runs |
+| `replay` | Another model, since the shelf is gone. **Optimistic:** `installBeside` counts its CPU but never waits for a core |
+| `fleet` | Stricter, with kills during a storm and an audit through each replica. **Easier in two places:** only the victims sleep a last time, so the others' stacks may be audited awake; and no request of that storm enters at a doomed machine |
+
+The first of `fleet`'s two should be mended before [the run on many machines](fleet-recipe.md).
