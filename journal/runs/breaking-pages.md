@@ -47,6 +47,15 @@ One damaged page beside a paused standby costs a whole wake 3.3 s, the fetch's t
 | `policy_test.go` | Its model changed with the rule. The dense part is a quarter as large, and may now be installed in full. The crowd's "few faults" are 30, not 50. Scans got a stricter limit |
 | `TestRecordedWakesCanBeReplayed` | Weaker, for a real loss: see below. The 400 pages are back beside the 200, but with five wakes for three |
 
+## A third reading
+
+Another model read the fault path, the stream, forks, moves, the scan and packed layers. It found two races that could give a wrong page. Neither was seen in a run: each test stands in for the timing.
+
+| Race | Fix | Test |
+|---|---|---|
+| V8 keeps its faults in a whole load. A fault's thread finds a page pending and loses its processor. The load ends, and the program writes to the page. The late copy then took it for one that `ps` had zeroed, and wrote over it | Nothing is written over once the tree may run, and it waits for the copies under way | `TestACopyThatComesAfterAWholeLoadLeavesTheProgramsWrites` |
+| A save takes an unchanged page of the working set from memory, under its old block. If that was lazily freed, outlived the save's own drop of such pages, and went just then, zeros got a sound checksum, and a fork with the same block would read them. Only new blocks were checked for this | A page must still have the hash with which it was given out, or it is read from the image | `TestAnOldBlockKeepsItsContentThoughItsPageIsDroppedDuringASave` |
+
 ## Dense routes are learned later
 
 Only a page that faults is learned. A shelved page faulted, and one in a window does not. A route of random pages in 64 MB, always paged, one run each:

@@ -51,13 +51,19 @@ func (g *givenPages) noteRun(id BlockID, pages []byte) {
 
 // Unchanged reports whether the base has given out that block, and page is the same.
 func (w *Writer) Unchanged(id BlockID, page []byte) bool {
-	if w.base == nil {
-		return false
+	_, same := w.base.compareGiven(id, page)
+	return same
+}
+
+// compareGiven reports whether the image, which may be nil, has given out that block, and if so whether page is the same.
+func (img *Image) compareGiven(id BlockID, page []byte) (given, same bool) {
+	if img == nil {
+		return false, false
 	}
-	row, ok := w.base.given.rows.Load(id / rowBlocks)
+	row, ok := img.given.rows.Load(id / rowBlocks)
 	if !ok {
-		return false
+		return false, false
 	}
 	hash := row.(*givenRow)[id%rowBlocks].Load()
-	return hash != 0 && hash == hashOf(page)
+	return hash != 0, hash != 0 && hash == hashOf(page)
 }

@@ -117,7 +117,11 @@ func (r *records) gather(ctx context.Context, ids []BlockID, img *Image, source 
 	}
 	if len(sourced) > 0 {
 		err := source.Read(sourced, func(page []byte) {
-			r.pack(sourced[0], page)
+			if given, same := img.compareGiven(sourced[0], page); given && !same { // see gatherOlder
+				rest = append(rest, sourced[0])
+			} else {
+				r.pack(sourced[0], page)
+			}
 			sourced = sourced[1:]
 		})
 		if err != nil {

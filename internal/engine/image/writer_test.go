@@ -1,6 +1,7 @@
 package image
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -66,4 +67,31 @@ func TestOnlyAPageThatWasGivenOutAndIsTheSameIsUnchanged(t *testing.T) {
 func blockOf(img *Image, page uint64) BlockID {
 	e, _ := img.Memories[0].At(page)
 	return e.ID
+}
+
+// The kernel may drop a lazily freed page of a frozen process, whose fork has the same block.
+func TestAnOldBlockKeepsItsContentThoughItsPageIsDroppedDuringASave(t *testing.T) {
+	h := newHeap(t, 3)
+	base := h.open(Options{})
+	defer base.Close()
+	id := blockOf(base, 1)
+	given, err := base.Read(t.Context(), pace.Fault, []BlockID{id})
+	require.NoError(t, err)
+	given.Release()
+
+	w, err := NewWriter(t.Context(), h.dir, base, Options{})
+	require.NoError(t, err)
+	defer w.Close()
+	m := Memory{Hot: []HotPage{{ID: id}}}
+	m.Add(0, id, 1)
+	w.TakeFrom(samePage(make([]byte, PageSize)))
+	h.ref, err = w.Commit(Content{Memories: []Memory{m}})
+	require.NoError(t, err)
+
+	next := h.open(Options{})
+	defer next.Close()
+	hot, err := unpackHot(t.Context(), next, 0)
+	require.NoError(t, err)
+	defer hot.Release()
+	require.True(t, bytes.Equal(pageOf(h.seeds[1]), hot.Bytes))
 }

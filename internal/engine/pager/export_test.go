@@ -105,3 +105,9 @@ func (p *Pager) StreamRest() {
 
 // IsWhole reports whether the tree was loaded before it ran.
 func (p *Pager) IsWhole() bool { return p.isWhole() }
+
+// CopyLate stands for a thread that found the first space's pages pending, and then lost its processor while they came in.
+func (p *Pager) CopyLate() error {
+	p.stores[0].revive(allPages)
+	return p.load(p.ctx, pace.Fault, p.originals[0].space, nil, allPages)
+}

@@ -237,7 +237,9 @@ func (p *Pager) WaitWorkingSet(ctx context.Context) error {
 	if !p.hasLazyShared() && !p.hasLittleShared() {
 		p.fail(cmp.Or(p.tree.each((*space).loadShared), p.loadObjects())) // what comes in through a process counts against its limit
 	}
-	close(p.mayRun)
+	if close(p.mayRun); p.isWhole() {
+		_ = p.tree.each(func(*space) error { return nil }) // waits for the copies under way, which may overwrite
+	}
 	return context.Cause(p.ctx)
 }
 

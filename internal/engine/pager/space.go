@@ -148,7 +148,7 @@ func (s *space) copyIn(st *store, e image.Extent, at uint64, content []byte, mod
 		case done > 0:
 			st.noteLoaded(e.Ordinal+uint32(i), uint32(done))
 			i, step = i+done, total
-		case errno == unix.EEXIST && st == s.private && s.pager.isWhole():
+		case errno == unix.EEXIST && st == s.private && s.pager.isLoadingWhole():
 			if err := s.overwrite(at+i, content[i*pageSize:][:pageSize]); err != nil {
 				return err
 			}

@@ -50,6 +50,9 @@ func (p *Pager) sizeOf(pages int) pace.LoadSize {
 // isWhole reports whether the tree's private memory is loaded before it runs.
 func (p *Pager) isWhole() bool { return p.wholeMemories > 0 }
 
+// isLoadingWhole needs a space's lock, which keeps the tree from running until the caller has acted on the answer.
+func (p *Pager) isLoadingWhole() bool { return p.isWhole() && !wait.Closed(p.mayRun) }
+
 // startWhole loads the tree whole if it may.
 func (p *Pager) startWhole() {
 	if p.opts.WholeWithin == 0 && !p.opts.Eager {

@@ -132,6 +132,16 @@ func TestAPageThatIsReadFromOutsideBeforeItIsLoadedGetsItsContent(t *testing.T) 
 	require.Equal(t, want, arguments(s.Init))
 }
 
+func TestACopyThatComesAfterAWholeLoadLeavesTheProgramsWrites(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, withinAnHour))
+	s.do("write", 1, 1000)
+	require.NoError(t, s.Pager.CopyLate())
+	require.Greater(t, s.bytesOfSleep(), 3*megabyte)
+}
+
 // privateMegabytes is the memory of the tree's processes, with what they share counted once.
 func (s *subject) privateMegabytes() (megabytes int) {
 	for pid := childOf(s.Init.PID()); pid != 0; pid = childOf(pid) {
