@@ -68,6 +68,21 @@ func TestAStatFileWithAKeptStartTimeFollowsItsProcess(t *testing.T) {
 	part.Cycle()
 }
 
+func TestEachKindOfOpenFileOfAReapedProcessReadsAsBeforeTheSleep(t *testing.T) {
+	t.Parallel()
+	part := bootWatcher(t)
+	part.Ask("children.extend([spawn(), spawn(), spawn()])") // the builder will take the first one's pid
+	part.Cycle()
+	part.Ask(`(names := "cmdline environ maps smaps smaps_rollup comm io limits cgroup schedstat oom_score oom_score_adj".split())`)
+	part.Ask(`(held := [os.open(f"/proc/{child.pid}/{name}", os.O_RDONLY) for name in names for child in children[1:]])`)
+	part.Ask(`[child.kill() or child.wait() for child in children[:2]]`)
+	before := part.Ask(`[outcome(fd) for fd in held]`)
+	for range 2 {
+		part.Cycle()
+		require.Equal(t, before, part.Ask(`[outcome(fd) for fd in held]`))
+	}
+}
+
 func TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone(t *testing.T) {
 	t.Parallel()
 	for name, first := range map[string]string{"covered": "starts()", "plain": "0"} {

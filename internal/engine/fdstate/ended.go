@@ -3,7 +3,6 @@ package fdstate
 import (
 	"bytes"
 	"errors"
-	"os"
 	"regexp"
 	"slices"
 
@@ -14,15 +13,25 @@ import (
 // nowhere, or to a stranger. So the root of the rebuild, which exits, opens its own file in that one's place.
 const rootsOwnFolder = "/proc/self/"
 
-// stateFile matches the files that a program keeps open to watch a process. Reading them touches none of its memory.
-var stateFile = regexp.MustCompile(`^/proc/\d+(/task/\d+)?/(stat|statm|status)$`)
+// watchedFile matches the files that a program keeps open to watch a process. The last group are those that read its memory.
+var watchedFile = regexp.MustCompile(`^/proc/\d+(?:/task/\d+)?/(?:stat|statm|status|comm|io|limits|cgroup|schedstat|oom_score|oom_score_adj|` +
+	`(cmdline|environ|maps|smaps|smaps_rollup))$`)
 
 // isOfReapedProcess reads through a description of its own, so that the program's keeps its place.
 func isOfReapedProcess(h held, path string) bool {
-	if !stateFile.MatchString(path) {
+	match := watchedFile.FindStringSubmatch(path)
+	if match == nil {
 		return false
 	}
-	_, err := os.ReadFile(h.path())
+	probe := make([]byte, 1)
+	if match[1] != "" { // opening these, or reading nothing, fails as well
+		probe = nil
+	}
+	fd, err := unix.Open(h.path(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		defer unix.Close(fd)
+		_, err = unix.Read(fd, probe)
+	}
 	return errors.Is(err, unix.ESRCH)
 }
 

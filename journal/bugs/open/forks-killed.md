@@ -16,6 +16,7 @@ Lifting the bound instead would let one app fill the node.
 
 **What remains.** The count is for each parent, so a chain or tree of forks, in which each makes only one or two, still gets a copy each. A count for the whole tree would not help a chain:
 a child would have to be stopped before its own first fork, but it has no pid until its event is read, and runs as soon as it is. Before Linux 6.11 the thread's id cannot be found, so it is not stopped.
+Two more ways were weighed, by reading. Tracing the parent's forks comes too late, since the kernel decides that before it copies. Freezing the cgroup would catch the child, but ends other threads' `epoll_wait` with `EINTR`.
 We did not repeat the kill by a survey, which leaves a tree near its limit uncut.
 
 **Tests.** `TestManyForksShareWhatTheirParentLoadsForThem`. What remains is `images/known29_forks_killed.py` in `test/known`, expected to fail.

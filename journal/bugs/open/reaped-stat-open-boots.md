@@ -1,4 +1,4 @@
-# An app boots after its next sleep if it holds open a reaped child's file in `/proc`, such as `cmdline`, other than `stat`, `statm` or `status`.
+# An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`.
 
 Status: partly fixed. Rank C6.
 
@@ -15,7 +15,10 @@ A read then fails with `ESRCH`, as it did before the sleep.
 **What it could harm.** The file of a live process, taken for a dead one's. The mark is set only if a read through a second description gives `ESRCH`, and the test holds both kinds.
 The offset is not kept, since the builder's text would fill the kernel's buffer: a read that would have found the end of the file fails with `ESRCH` too. Such an image has the newer format, as `5369cf9` would give each process its own file.
 
-**What remains.** With another file of a reaped process open, such as `cmdline`, the wake fails and the app boots. Reading those at a save would touch a live process's memory.
-Some, such as `environ` and `maps`, also do not fail with `ESRCH`, so each would need a rule of its own. We did not try that.
+Twelve more files followed, such as `cmdline`, `environ`, `maps` and `io`. We had feared a rule for each, and reads of a live process's memory at a save. Neither was needed: opening them again, or reading no bytes,
+gives `ESRCH`, and the builder's own file then fails or ends just as the child's did.
 
-**Test.** `TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone`. The find was `reaped_stat_open_boots`. `images/reaped_cmdline_boots.py` in `test/known` shows what remains, and is expected to fail.
+**What remains.** With any other open, the wake fails and the app boots. Some, such as `mountinfo` and `auxv`, go on answering after their process has ended, so the builder's would tell of the builder.
+
+**Tests.** `TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone` and `TestEachKindOfOpenFileOfAReapedProcessReadsAsBeforeTheSleep`. The find was `reaped_stat_open_boots`.
+`images/reaped_mountinfo_boots.py` in `test/known` shows what remains, and is expected to fail.
