@@ -150,6 +150,7 @@ type run struct {
 	plans  [][]arrival             // of the scenario's storms so far
 	meter  *machine.Meter          // nil unless it is needed and the nodes are this run's own
 	code   map[string]*client.Code // by program
+	doom   Doom                    // of the storm that is blowing
 
 	mu    sync.Mutex // guards out and shown
 	shown time.Time

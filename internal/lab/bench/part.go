@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -91,7 +92,7 @@ type Storm struct {
 	SleepBy      time.Time // cuts short the long idling of a new stack
 	SurgePercent int       // of the wakes land in the first second
 	AtHome       bool      // requests enter at each stack's home
-	Doomed       []string  // machines that die in it, so that no request enters there
+	Doom         Doom
 }
 
 // Blow puts the stacks to sleep until the storm's start, and wakes each, whether or not it got to sleep.
@@ -100,9 +101,8 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	if err := p.listNodes(ctx); err != nil {
 		return err
 	}
-	r.nodes = slices.DeleteFunc(r.nodes, func(n client.Node) bool { return slices.Contains(storm.Doomed, n.Machine) })
 	r.enterAtHome = storm.AtHome
-	defer func() { r.enterAtHome = false }()
+	defer func() { r.enterAtHome, r.doom = false, Doom{} }()
 	early, cancel := context.WithDeadline(ctx, storm.Start)
 	defer cancel()
 	plan := r.planStorm(r.stacks, storm.SurgePercent)
@@ -116,6 +116,7 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 		return nil
 	})
 	r.report.AddFigure(storm.Series+": ready before the start", "s", time.Until(storm.Start).Seconds())
+	r.doom = storm.Doom
 	failed := forAll(plan, len(plan), func(a arrival) error {
 		err := r.arrive(ctx, a, storm.Start, weather{series: storm.Series})
 		if err != nil { // it counts all the same
@@ -128,7 +129,7 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 
 // Sleep puts all the stacks to sleep, and out of the page cache.
 func (p *Part) Sleep(ctx context.Context) error {
-	return forAll(p.r.stacks, setupParallel, func(s *stack) error { return p.r.putToSleep(ctx, s, 0) })
+	return forAll(p.r.stacks, len(p.r.stacks), func(s *stack) error { return p.r.putToSleep(ctx, s, 0) })
 }
 
 // Churn keeps some stack falling asleep until ctx ends, so that a fault finds one in the act.
@@ -188,15 +189,22 @@ func (p *Part) Seek(ctx context.Context, k Kept) error {
 	return p.r.audit(ctx, []*stack{s})
 }
 
-// Audit wakes stacks that any machine has made, and seeks every write that they acknowledged.
-// Each is one sample of the series: a miss if the stack is silent or wrong.
+// PlantLoss deletes a row that a stack has acknowledged, to try an audit.
+func (p *Part) PlantLoss(ctx context.Context, k Kept) error {
+	return insist(ctx, func() error {
+		_, err := p.r.sql(ctx, k.stack(), fmt.Sprint("DELETE FROM visits WHERE nonce = ", k.Acked[rand.IntN(len(k.Acked))]))
+		return err
+	})
+}
+
+// Audit wakes sleeping stacks that any machine has made, and seeks every write that they acknowledged.
+// Each is one sample of the series: a miss if the stack is silent or wrong, or was not asleep.
 func (p *Part) Audit(ctx context.Context, series string, stacks []Kept) error {
 	if err := p.listNodes(ctx); err != nil {
 		return err
 	}
 	return forAll(stacks, setupParallel, func(k Kept) error {
 		s := k.stack()
-		s.unsure = true
 		p.r.report.AddFigure("acknowledged writes sought in a stack", "rows", float64(len(k.Acked)))
 		p.r.record(series, s, p.auditOne(ctx, s))
 		return nil
@@ -207,7 +215,9 @@ func (p *Part) auditOne(ctx context.Context, s *stack) report.Sample {
 	r, sample := p.r, report.Sample{What: s.name}
 	err := r.locate(ctx, s)
 	if err == nil {
-		sample = r.visit(ctx, s, usualVisit(s), request{due: time.Now(), mayBoot: true})
+		if sample = r.visit(ctx, s, usualVisit(s), request{due: time.Now(), wakes: true}); sample.Miss == report.Cold {
+			sample.Miss = "" // its tag and its detail tell
+		}
 		err = r.audit(ctx, []*stack{s})
 	}
 	if errors.Is(err, ErrBadRows) {
@@ -217,8 +227,6 @@ func (p *Part) auditOne(ctx context.Context, s *stack) report.Sample {
 	}
 	if sample.Miss != "" {
 		sample.Detail += "; " + explain(context.WithoutCancel(ctx), r.api, s.name)
-	} else if len(sample.Tags) > 0 {
-		sample.Detail = r.whyCold(ctx, s)
 	}
 	return sample
 }

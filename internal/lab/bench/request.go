@@ -42,6 +42,8 @@ type request struct {
 	isNew   bool   // the client has no connection, although the stack is awake
 	mayBoot bool   // a cold start is planned: follow Retry-After with the clock running
 	avoid   string // a node not to enter through
+	// entryMayDie excuses the stack from a broken connection, and mayBeAwake a wake from waking it.
+	entryMayDie, mayBeAwake bool
 	// send, if set, chooses the way.
 	send func(context.Context, realapp.Request) (response, error)
 }
@@ -147,8 +149,7 @@ func (r *run) askReference(ctx context.Context, s *stack, method, path string) (
 	return resp.decode()
 }
 
-// visit sends one request and judges the answer.
-func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.Sample {
+func (r *run) visitOnce(ctx context.Context, s *stack, v visit, how request) report.Sample {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	resp, err := r.sendUntilAdmitted(ctx, s, v, how)
@@ -159,6 +160,8 @@ func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.
 	}
 	if err == nil {
 		err = resp.failure()
+	} else if how.entryMayDie {
+		return miss(report.Unreached, err)
 	}
 	s.mu.Lock()
 	if err != nil {
@@ -183,7 +186,7 @@ func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.
 		return miss(report.Wrong, wrong)
 	case booted && !how.mayBoot:
 		return miss(report.Cold, r.whyCold(ctx, s))
-	case how.wakes && resp.Header.Get("Tidewell-Wake") == "" && !how.mayBoot:
+	case how.wakes && resp.Header.Get("Tidewell-Wake") == "" && !how.mayBoot && !how.mayBeAwake:
 		return miss(report.NotAWake, "no Tidewell-Wake header")
 	}
 	return sample

@@ -166,6 +166,7 @@ func (r *run) arrive(ctx context.Context, a arrival, start time.Time, w weather)
 	if a.requests > 1 {
 		sample.Tags = append(sample.Tags, "six at once")
 	}
+	sample.What += ", at " + a.home
 	r.record(w.series, a.stack, sample)
 	return r.follow(ctx, a, how, w.series+report.Next)
 }

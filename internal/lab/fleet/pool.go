@@ -17,6 +17,7 @@ import (
 const (
 	lastSleepStage = "last sleep"
 	withKills      = "with machines killed"
+	atDoomed       = ": requests that entered at those"
 	stormFigure    = "in a storm, "
 
 	stacksMade    = "stacks made"
@@ -70,6 +71,12 @@ func Check(records map[string]Record, examples int, w io.Writer) error {
 	misses := p.misses(verdicts)
 	p.addWaitsOnceConnected()
 	p.results.Print(w)
+	for _, series := range p.results.Series {
+		if isWakes(series) {
+			fmt.Fprint(w, "\n", series.Name)
+			series.PrintPaths(w)
+		}
+	}
 	fmt.Fprintf(w, "\nrecords of %d of %d machines, %d of them finished\n", len(records), p.machines, p.done)
 	printSome(w, "machines with wakes over the limit in an even storm", slowMachines(records), examples)
 	p.printStages(w)

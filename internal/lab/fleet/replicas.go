@@ -55,45 +55,62 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 	audits.SetLimit(replicasAtOnce)
 	for name, check := range checks {
 		audits.Go(func() error {
-			if err := p.throughEachReplica(ctx, name, check); err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
+			passed, err := p.throughEachReplica(ctx, name, check)
+			if p.count("replicas that had every acknowledged write", passed); err == nil {
+				p.count(stacksPassed, 1)
+				return nil
+			} else if errors.Is(err, bench.ErrBadRows) {
+				p.count(replicasWrong, 1)
 			}
+			fmt.Fprintln(p.progress, name, "failed its audit:", err)
+			mu.Lock()
+			defer mu.Unlock()
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
 			return nil
 		})
 	}
 	_ = audits.Wait()
+	if len(stacks) > 0 {
+		failures = errors.Join(failures, p.tryAudit(ctx, stacks[0], checks[stacks[0].Name]))
+	}
 	return failures
 }
 
+// tryAudit shows that the audit can fail: it takes a row from a stack that has been audited, and audits it again.
+func (p *player) tryAudit(ctx context.Context, k bench.Kept, check func(context.Context) error) error {
+	if err := p.part.PlantLoss(ctx, k); err != nil {
+		return fmt.Errorf("plant a loss: %w", err)
+	}
+	_, err := p.throughEachReplica(ctx, k.Name, check)
+	if !errors.Is(err, bench.ErrBadRows) {
+		return errors.Join(fmt.Errorf("the loss that was planted in %s was not found", k.Name), err)
+	}
+	p.count("planted losses that the audit found", 1)
+	return nil
+}
+
 // throughEachReplica repeats a step that fails, but never a check that has found a loss.
-func (p *player) throughEachReplica(ctx context.Context, name string, check func(context.Context) error) error {
+// It returns how many replicas passed.
+func (p *player) throughEachReplica(ctx context.Context, name string, check func(context.Context) error) (int, error) {
 	var passed []string
 	for failures := 0; ; {
 		status, err := p.api.Status(ctx, name)
 		if err == nil {
 			left := slices.DeleteFunc(status.Replicas, func(node string) bool { return slices.Contains(passed, node) })
 			if len(left) == 0 && len(passed) > 0 {
-				p.count(stacksPassed, 1)
-				return nil
+				return len(passed), nil
 			} else if len(left) == 0 {
-				return errors.New("its status names no replica")
+				return 0, errors.New("its status names no replica")
 			}
 			node := left[failures%len(left)]
 			if err = p.checkAt(ctx, name, node, check); err == nil {
 				passed = append(passed, node)
-				p.count("replicas that had every acknowledged write", 1)
 				continue
 			}
 			err = fmt.Errorf("on %s: %w", node, err)
 		}
-		if errors.Is(err, bench.ErrBadRows) {
-			p.count(replicasWrong, 1)
-			return err
-		}
-		if failures++; failures == deployTries || !wait.For(ctx, time.Second) {
-			return err
+		if failures++; errors.Is(err, bench.ErrBadRows) || failures == deployTries || !wait.For(ctx, time.Second) {
+			return len(passed), err
 		}
 	}
 }

@@ -202,6 +202,8 @@ func (p *player) finish(ctx context.Context, awaitLoad func()) {
 	if len(t.Destroy) > 0 {
 		p.blow(ctx, t.lastStorm())
 	}
+	wait.For(ctx, time.Until(t.loadEnd().Add(-t.Lull/2))) // for other machines' last wakes
+	p.stage(ctx, "sleep before the audit", t.loadEnd().Add(t.Audit/2), p.part.Sleep)
 	stacks := p.part.Stacks()
 	p.audit(ctx, hosts, stacks)
 	awaitLoad()

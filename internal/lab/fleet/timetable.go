@@ -107,7 +107,11 @@ func (t *Timetable) storm(i int) bench.Storm {
 func (t *Timetable) lastStorm() bench.Storm {
 	series := fmt.Sprintf("%s %d, %s, %s", stormSeries, len(t.Storms)+1, t.LastStorm, withKills)
 	storm := stormOf(t.LastStorm, series, t.FaultStart(len(t.passingFaults())).Add(t.Lull))
-	storm.Doomed = t.Destroy
+	peak := storm.Start.Add(t.Window / 2)
+	if t.LastStorm == "sharp" {
+		peak = storm.Start.Add(time.Second / 2)
+	}
+	storm.Doom = bench.Doom{Machines: t.Destroy, At: peak, RepairAt: peak.Add(t.RepairAfter), Series: series + atDoomed}
 	return storm
 }
 
@@ -147,11 +151,7 @@ func (t *Timetable) passingFaults() (all []fault) {
 
 // doom returns the destruction, which has no hosts if none is planned.
 func (t *Timetable) doom() fault {
-	peak := t.Window / 2
-	if t.LastStorm == "sharp" {
-		peak = time.Second / 2
-	}
-	return fault{history.Wipe, t.Destroy, t.lastStorm().Start.Add(peak)}
+	return fault{history.Wipe, t.Destroy, t.lastStorm().Doom.At}
 }
 
 func (t *Timetable) faults() []fault {

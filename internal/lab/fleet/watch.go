@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -10,19 +11,30 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/wait"
 )
 
-const networkProbes = 6
+const (
+	networkProbes = 6
+	evictAhead    = 5 * time.Second
+)
 
 // watch measures the machine, its nodes and the network during a storm.
 func (p *player) watch(ctx context.Context, storm bench.Storm) {
+	wait.For(ctx, time.Until(storm.Start.Add(-evictAhead)))
+	if err := machine.Nodes(p.benchConfig().NodeDirs).EvictSleepers(); err != nil { // other machines' too: standbys, followers and moved homes
+		fmt.Fprintln(p.progress, err)
+		p.count("storms that a machine began with files in its page cache", 1)
+	}
 	wait.For(ctx, time.Until(storm.Start))
 	go p.probeNetwork(ctx)
+	stalledBefore := stalls()
 	busyBefore, stolenBefore, allBefore := processorTime()
 	cost, err := Sample(ctx, p.Nodes, p.times.Window)
 	if err != nil {
@@ -34,6 +46,12 @@ func (p *player) watch(ctx context.Context, storm bench.Storm) {
 	}
 	add("a machine's processors", "% busy", 100*(busy-busyBefore)/max(all-allBefore, 1))
 	add("its host took them away", "% of the time", 100*(stolen-stolenBefore)/max(all-allBefore, 1))
+	for resource, stalled := range stalls() {
+		add("some task waited for "+resource, "% of the time", 100*(stalled-stalledBefore[resource]).Seconds()/p.times.Window.Seconds())
+	}
+	memoryBytes, diskBytes := room(p.opts.Dir)
+	add("memory left at its end", "MB", float64(memoryBytes>>20))
+	add("disk left at its end", "MB", float64(diskBytes>>20))
 	add("its busiest node", "% of a core", cost.CPUPercent.Max)
 	add("its largest node", "MB", cost.ResidentMB.Max)
 	add("its most connected node", "connections", cost.Connections.Max)
@@ -59,6 +77,28 @@ func processorTime() (busy, stolen, all float64) {
 	cpu := stat.CPUTotal
 	busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 	return busy, cpu.Steal, busy + cpu.Idle + cpu.Iowait
+}
+
+// stalls gives the kernel's counts of pressure, where it keeps them.
+func stalls() map[string]time.Duration {
+	proc, _ := procfs.NewDefaultFS()
+	all := map[string]time.Duration{}
+	for _, resource := range []string{"cpu", "io", "memory"} {
+		if stats, err := proc.PSIStatsForResource(resource); err == nil && stats.Some != nil {
+			all[resource] = time.Duration(stats.Some.Total) * time.Microsecond
+		}
+	}
+	return all
+}
+
+func room(dir string) (memoryBytes, diskBytes uint64) {
+	proc, _ := procfs.NewDefaultFS()
+	if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
+		memoryBytes = *memory.MemAvailableBytes
+	}
+	var disk unix.Statfs_t
+	_ = unix.Statfs(dir, &disk)
+	return memoryBytes, disk.Bavail * uint64(disk.Bsize)
 }
 
 // probeNetwork connects twice to some machines. Only kernels take part, so this is the network's own delay.

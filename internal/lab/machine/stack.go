@@ -187,16 +187,24 @@ func Evict(paths []string) (stayed uint64, err error) {
 	return stayed, nil
 }
 
-// KeepEvicting empties the page cache of every sleeping stack's files, until ctx ends.
+// EvictSleepers empties the page cache of every sleeping stack's files.
+func (dirs Nodes) EvictSleepers() error {
+	activity := Observe(dirs.PIDs())
+	for _, id := range dirs.Stacks() {
+		if activity.Of(id) == "" {
+			if _, err := Evict(dirs.Paths(id)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// KeepEvicting repeats that until ctx ends.
 func (dirs Nodes) KeepEvicting(ctx context.Context, every time.Duration) error {
 	for {
-		activity := Observe(dirs.PIDs())
-		for _, id := range dirs.Stacks() {
-			if activity.Of(id) == "" {
-				if _, err := Evict(dirs.Paths(id)); err != nil {
-					return err
-				}
-			}
+		if err := dirs.EvictSleepers(); err != nil {
+			return err
 		}
 		if !wait.For(ctx, every) {
 			return nil

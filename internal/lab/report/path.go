@@ -60,8 +60,8 @@ func meanPath(samples []Sample) (text string) {
 	return text
 }
 
-// printPaths gives the mean path of all waits, and of the slowest.
-func (s *Series) printPaths(w io.Writer) {
+// PrintPaths gives the mean path of all waits, and of the slowest.
+func (s *Series) PrintPaths(w io.Writer) {
 	timed := slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool { return !s.hasPath() })
 	if len(timed) == 0 {
 		return

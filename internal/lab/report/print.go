@@ -78,7 +78,7 @@ func (r *Report) Print(w io.Writer) {
 	_ = table.Flush()
 	for _, series := range r.Series {
 		if series.Name == r.Headline {
-			series.printPaths(w)
+			series.PrintPaths(w)
 			s := summarize(series.Samples)
 			fmt.Fprintf(w, "\n%s: %d wakes, misses %s, p50 %s ms, p99 %s ms", series.Name, len(s.waitsMS), s.missed(), s.at(50), s.at(99))
 			if r.isStorm(series) {

@@ -20,11 +20,12 @@ type Miss string
 
 // The kinds of miss.
 const (
-	Refused  Miss = "refused" // 503
-	Failed   Miss = "failed"  // any other error
-	Wrong    Miss = "wrong"   // the answer did not check
-	Cold     Miss = "cold"    // an unplanned cold start
-	NotAWake Miss = "no-wake" // the stack was not asleep
+	Refused   Miss = "refused"   // 503
+	Failed    Miss = "failed"    // any other error
+	Wrong     Miss = "wrong"     // the answer did not check
+	Cold      Miss = "cold"      // an unplanned cold start
+	Unreached Miss = "unreached" // its entry died
+	NotAWake  Miss = "no-wake"   // the stack was not asleep
 )
 
 // Connect is the phase in which the client connects to a node, which no node can see.
