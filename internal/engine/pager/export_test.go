@@ -97,10 +97,11 @@ func (p *Pager) WhileInstalling(bytes int, meanwhile func()) error {
 	})
 }
 
-// StreamRest begins to load all that the first space lacks.
+// StreamRest begins to load all that each space lacks.
 func (p *Pager) StreamRest() {
-	s := p.originals[0].space
-	p.tasks.Go(func() { s.installRest(pace.Likely, place{store: s.private, limit: allPages}) })
+	for _, s := range p.tree.list() {
+		p.tasks.Go(func() { s.installRest(pace.Likely, place{store: s.private, limit: allPages}) })
+	}
 }
 
 // IsWhole reports whether the tree was loaded before it ran.
