@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -121,6 +122,24 @@ func TestAReplacedFileStaysOpenAcrossASleep(t *testing.T) {
 	replaceFile(t, shared+"/held", "new")
 	s.sleep()
 	require.Equal(t, "old,new", s.eval(`[held, "`+shared+`/held"].map(file => require("fs").readFileSync(file)).join()`))
+}
+
+func TestAnAppStopsCleanlyOverAnOpenFileThatWasRenamed(t *testing.T) {
+	t.Parallel()
+	for _, renamed := range []string{"/shared/folder/file", "/shared/folder", "/shared"} {
+		t.Run(filepath.Base(renamed), func(t *testing.T) {
+			t.Parallel()
+			outer := sharedFolder(t)
+			held := outer + "/shared/folder/file"
+			require.NoError(t, os.MkdirAll(filepath.Dir(held), 0o755))
+			replaceFile(t, held, "old")
+			s := puppetStack(t, Options{SharedDirs: []string{outer + "/shared"}})
+			s.eval(`require("fs").openSync("` + held + `")`)
+			require.NoError(t, errors.Join(os.Rename(outer+renamed, outer+renamed+".old"), os.MkdirAll(filepath.Dir(held), 0o755)))
+			replaceFile(t, held, "new")
+			require.Contains(t, s.seal().Parts[app.Web].Note, "lives on under another name")
+		})
+	}
 }
 
 func TestACommandSeesAFolderThatWasReplacedUnderTheApp(t *testing.T) {

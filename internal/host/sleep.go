@@ -281,7 +281,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		External:    external,
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
-		MaySwap:     proc.cell.MaySwap(),
+		HasLostName: proc.net.box.HasLostName,
 
 		IgnoresStartTimes: name == app.Cache, // Redis reads its stat file for its size
 	})

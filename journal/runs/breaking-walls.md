@@ -47,7 +47,7 @@ Another model ran trials from 12:03:08 to 12:12:42, nearly all beside the same o
 
 - [A polled file looks changed at each wake](../bugs/fixed/polled-file-looks-changed.md). Java's `fileKey` differs too.
 - [A link in `/opt` keeps its old target](../bugs/fixed/link-in-opt-stays.md).
-- [An open file that was renamed away costs the app its memory](../bugs/open/renamed-open-file-boots.md).
+- [An open file that was renamed away costs the app its memory](../bugs/fixed/renamed-open-file-boots.md).
 
 The new device number did not disturb nginx's `open_file_cache`, WEBrick's ETags, `require` in Ruby and Node, PHP's `require_once` or Java's jars, nor `find`, `tar`, `os.fwalk` and `Files.walk` across a sleep.
 The fixes above held for replaced files that were open or mapped, a shared file or folder made anew, chains of links in `/opt`, a TLS root that was added, rewritten and removed, odd names in an image's `/tmp`, and a `/data` or `/tmp` that is a file.

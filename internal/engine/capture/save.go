@@ -34,8 +34,7 @@ type SaveOptions struct {
 	Keeping  Keeping
 	// MemoryBytes is the tree's memory limit, or 0 if that is ample.
 	MemoryBytes int64
-	// MaySwap says that reclaiming the tree's memory could send it to swap.
-	MaySwap bool
+	HasLostName func(path string, open *unix.Stat_t) bool // see fdstate.Tree
 	// IgnoresStartTimes is for a program that is known to read its stat files only for other fields.
 	IgnoresStartTimes bool
 }
@@ -128,9 +127,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err := s.checkSettled(); err != nil {
 		return nil, err
 	}
-	if !opts.MaySwap {
-		s.dropLazilyFreed(ctx)
-	}
+	s.dropLazilyFreed(ctx)
 	if err := s.readLayout(ctx); err != nil {
 		return nil, err
 	}
@@ -148,7 +145,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
-		PeerPID: s.init.PeerPID,
+		PeerPID: s.init.PeerPID, HasLostName: opts.HasLostName,
 	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {

@@ -27,6 +27,8 @@ type Tree struct {
 	Mapped []MappedFile
 	// DigestLarge is asked about the open read-only files that would take long to read.
 	DigestLarge Digester
+	// HasLostName, if not nil, reports whether a wake would find another file than an open one at its path in an overlay, or none.
+	HasLostName func(path string, open *unix.Stat_t) bool
 	// PeerPID returns the pid that SO_PEERCRED gives inside the sandbox.
 	PeerPID func(socket int) (int, error)
 }

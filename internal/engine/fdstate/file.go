@@ -40,7 +40,9 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	if err := unix.Stat(h.path(), &st); err != nil {
 		return fmt.Errorf("stat %s: %w", path, err)
 	}
-	marked = marked || st.Nlink == 0 && mount != nil && mount.FSType == "overlay" // which is not told of a removal beneath it
+	if mount != nil && mount.FSType == "overlay" { // which is not told of a removal or a rename beneath it
+		marked = marked || st.Nlink == 0 || st.Mode&unix.S_IFMT == unix.S_IFREG && c.tree.HasLostName != nil && c.tree.HasLostName(path, &st)
+	}
 	paged, isPaged := c.tree.Paged[[2]uint64{st.Dev, st.Ino}]
 	switch format := st.Mode & unix.S_IFMT; {
 	case isPaged:

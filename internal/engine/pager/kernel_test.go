@@ -3,6 +3,7 @@ package pager
 import (
 	"bytes"
 	"os"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,27 @@ func TestFillingSharedMemoryLeavesTheNextPagesMissing(t *testing.T) {
 	_, err := file.ReadAt(got, first*pageSize)
 	require.NoError(t, err)
 	require.Equal(t, content, got)
+}
+
+func TestOnlyPagesThatCannotGoToSwapAreReclaimed(t *testing.T) {
+	t.Parallel()
+	const pages = 1024
+	memory, err := unix.Mmap(-1, 0, 3*pages*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	require.NoError(t, unix.Madvise(memory, unix.MADV_NOHUGEPAGE))
+	copy(memory, bytes.Repeat([]byte{1}, len(memory)))
+	require.NoError(t, unix.Madvise(memory[pages*pageSize:][:pages*pageSize], unix.MADV_FREE))
+	pagemap, err := openPagemap(os.Getpid())
+	require.NoError(t, err)
+	defer unix.Close(pagemap)
+	frames, err := os.Open("/proc/kpageflags")
+	require.NoError(t, err)
+	defer frames.Close()
+
+	first := uint64(reflect.ValueOf(memory).Pointer()) / pageSize
+	freed := lazilyFreed(pagemap, int(frames.Fd()), between(first, first+3*pages))
+	require.NotEmpty(t, freed)
+	require.GreaterOrEqual(t, freed[0].Start, first+pages)
+	require.LessOrEqual(t, freed[len(freed)-1].End, first+2*pages)
 }

@@ -37,24 +37,3 @@ func TestLazilyFreedMemoryDoesNotPileUpOverSleeps(t *testing.T) {
 		})
 	}
 }
-
-// Expected to fail: see journal/bugs/open/lazy-free-boots.md.
-func TestLazilyFreedMemoryDoesNotPileUpWhereItCouldSwap(t *testing.T) {
-	t.Parallel()
-	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", arenaUser, "0")
-	require.Equal(t, "ready", part.Line())
-	part.MemoryBytes, part.MaySwap = 80*megabyte, true
-	for range 12 {
-		require.Equal(t, "True", part.Ask(""))
-		frozen := part.Freeze()
-		if err := part.Save(frozen); err != nil {
-			frozen.Thaw()
-			require.ErrorContains(t, err, "limit")
-			t.Log("failed as expected: ", err)
-			return
-		}
-		part.Kill()
-		part.Wake()
-	}
-	t.Log("it did not show this time: either the kernel took the pages back by itself, or the bug has gone")
-}

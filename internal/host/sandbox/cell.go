@@ -248,15 +248,6 @@ func (c *Cell) Allow(extraBytes int64) error {
 	return c.cgroup.limit(limits)
 }
 
-// MaySwap reports whether pages of the cell that are reclaimed on request could go to swap. Only a cgroup of version 2 forbids that.
-func (c *Cell) MaySwap() bool {
-	if c.cgroup != nil && c.cgroup.tree.layout.unified {
-		return false
-	}
-	var machine unix.Sysinfo_t
-	return unix.Sysinfo(&machine) != nil || machine.Totalswap > 0
-}
-
 // OutOfMemory reports whether the memory limit made the kernel kill a process.
 func (c *Cell) OutOfMemory() bool { return c.cgroup.outOfMemory() }
 

@@ -94,10 +94,13 @@ func refreshOverlay(mount int) {
 
 // isStale reports whether the overlay shows a file that has been replaced or removed beneath it.
 func (o *overlay) isStale(name string) bool {
-	var shown, beneath unix.Stat_t
-	if unix.Fstatat(o.mount, "./"+name, &shown, unix.AT_SYMLINK_NOFOLLOW) != nil {
-		return false
-	}
+	var shown unix.Stat_t
+	return unix.Fstatat(o.mount, "./"+name, &shown, unix.AT_SYMLINK_NOFOLLOW) == nil && o.hasLost(name, &shown)
+}
+
+// hasLost reports whether a file that the overlay has shown no longer has that name beneath it.
+func (o *overlay) hasLost(name string, shown *unix.Stat_t) bool {
+	var beneath unix.Stat_t
 	path := filepath.Join(o.dir, name)
 	if o.root != unix.AT_FDCWD {
 		path = "." + path

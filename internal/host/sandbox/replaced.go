@@ -65,6 +65,19 @@ func (b *Box) coverIn(c *Cell, held []string) error {
 	return nil
 }
 
+// HasLostName reports whether a file that a cell opened at path is one of the node's, which has another there by now, or none.
+func (b *Box) HasLostName(path string, open *unix.Stat_t) bool {
+	b.factory.reshare(heldGap)
+	b.files.mu.RLock()
+	defer b.files.mu.RUnlock()
+	for _, v := range b.files.views {
+		if o, name := v.overlayOf(path); o != nil && o.device == open.Dev {
+			return o.hasLost(name, open)
+		}
+	}
+	return false
+}
+
 // withFolders returns the paths and the folders above them, each folder first.
 func withFolders(paths []string) []string {
 	all := map[string]bool{}

@@ -152,12 +152,21 @@ func hasItsName(path string) (bool, error) {
 }
 
 func (v *view) isStale(path string) bool {
+	o, name := v.overlayOf(path)
+	return o != nil && o.isStale(name)
+}
+
+// overlayOf returns the overlay that shows one of the node's paths, or nil, and the name in it.
+func (v *view) overlayOf(path string) (_ *overlay, name string) {
 	for _, o := range slices.Backward(v.overlays) {
 		if name, holds := strings.CutPrefix(path+"/", o.dir+"/"); holds && path != "/" {
-			return (o.dir != optDir || !v.ownOpt) && o.isStale(strings.TrimSuffix(name, "/"))
+			if o.dir == optDir && v.ownOpt {
+				break
+			}
+			return o, strings.TrimSuffix(name, "/")
 		}
 	}
-	return false
+	return nil, ""
 }
 
 func (v *view) close() {

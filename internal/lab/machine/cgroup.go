@@ -1,14 +1,19 @@
 package machine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/procfs"
+
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/wait"
 )
 
 // cgroup is the folder of a control group.
@@ -37,6 +42,17 @@ func ownCgroup(controller string) (cgroup, error) {
 func (g *cgroup) descend() error {
 	g.dir = filepath.Join(g.dir, fmt.Sprint("tidelab-", os.Getpid()))
 	return os.Mkdir(g.dir, 0o755)
+}
+
+// remove deletes the group once it is empty. A node's sandboxes take a moment longer to end than the node.
+func (g *cgroup) remove() error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for {
+		if err := sandbox.RemoveCgroup(g.dir); err == nil || !wait.For(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
 }
 
 // enter moves this process to a group. Those that it starts stay there.

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,9 +11,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/host/sandbox"
-	"tidewell/internal/wait"
 )
 
 // Meter counts the processor time of all that this process starts, be it alive or long gone.
@@ -57,13 +53,7 @@ func (m *Meter) Close() error {
 	if err := enter(filepath.Dir(m.dir)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	for {
-		if err := sandbox.RemoveCgroup(m.dir); err == nil || !wait.For(ctx, 100*time.Millisecond) {
-			return err
-		}
-	}
+	return m.remove()
 }
 
 // Busy returns the processor time that the whole machine has spent, without this process's own.

@@ -89,5 +89,5 @@ func (t *Throttle) Inside(start func() error) error {
 	return errors.Join(start(), enter(filepath.Dir(t.dir)))
 }
 
-// Remove deletes the cgroup, which must be empty.
-func (t *Throttle) Remove() error { return os.Remove(t.dir) }
+// Remove deletes the cgroup, once its processes have ended.
+func (t *Throttle) Remove() error { return t.remove() }

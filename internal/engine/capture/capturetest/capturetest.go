@@ -39,8 +39,6 @@ type Part struct {
 	Ref   image.Ref
 	// MemoryBytes is the limit that saves and restores are told of. Nothing enforces it.
 	MemoryBytes int64
-	// MaySwap has saves take the machine for one with swap.
-	MaySwap bool
 
 	t       testing.TB
 	input   *os.File
@@ -156,7 +154,7 @@ func (p *Part) Survey(ctx context.Context) error {
 // Save writes the frozen program's image, and on success sets Ref.
 func (p *Part) Save(frozen *capture.Frozen) error {
 	p.dropKept()
-	ref, err := frozen.Save(p.t.Context(), capture.SaveOptions{Dir: p.Dir, External: p, MemoryBytes: p.MemoryBytes, MaySwap: p.MaySwap})
+	ref, err := frozen.Save(p.t.Context(), capture.SaveOptions{Dir: p.Dir, External: p, MemoryBytes: p.MemoryBytes})
 	if err == nil {
 		p.Ref = ref
 	}
