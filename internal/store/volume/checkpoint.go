@@ -25,6 +25,7 @@ type checkpoint struct {
 	Summary summary         `cbor:"1,keyasint"`
 	Space   cow.Space       `cbor:"2,keyasint"`
 	Hints   map[string]hint `cbor:"3,keyasint,omitempty"`
+	History history         `cbor:"4,keyasint,omitzero"`
 }
 
 func blocksPath(dir string, generation uint64) string {
@@ -59,7 +60,7 @@ func loadState(dir string, reads *wait.Calls) (*state, error) {
 		return nil, err
 	}
 	st := newState(cow.NewFile(file, c.Space, reads), c.Summary)
-	st.hints = c.Hints
+	st.hints, st.history = c.Hints, c.History
 	return st, nil
 }
 
@@ -87,7 +88,7 @@ func (s *state) freeze() (c checkpoint, durable func(), err error) {
 		s.unload()
 	}
 	c.Space, durable = s.file.Freeze()
-	c.Hints = s.hints
+	c.Hints, c.History = s.hints, s.history
 	return c, durable, nil
 }
 
@@ -123,6 +124,9 @@ func (s *Store) checkpointBy(write func(checkpoint, *cow.File) error) error {
 	var c checkpoint
 	var file *cow.File
 	var durable func()
+	if err := s.sweep(); err != nil {
+		return fmt.Errorf("checkpoint volume: %w", err)
+	}
 	err := s.change(func(st *state) (err error) {
 		if st.Index != s.savedIndex {
 			file = st.file

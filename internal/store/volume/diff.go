@@ -2,7 +2,6 @@ package volume
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -29,53 +28,92 @@ type Diff struct {
 }
 
 // Diff is Snapshot for a replica that has all batches up to since. It fails with
-// errors.ErrUnsupported if the blocks' dates do not reach back that far.
+// errors.ErrUnsupported if the blocks' dates do not reach back that far, and no point can stand in.
 func (s *Store) Diff(since uint64) (Diff, error) {
 	snap, err := s.Snapshot()
 	if err != nil {
 		return Diff{}, err
 	}
 	since = min(since, snap.state.Index)
-	if since < snap.state.Undated || snap.state.Index-since > math.MaxUint32 {
+	if len(snap.points) == 0 && !snap.state.datesReach(since) {
 		return Diff{}, errors.Join(errors.ErrUnsupported, snap.Close())
 	}
 	return Diff{snap, since}, nil
 }
 
+// datesReach reports whether the blocks' dates tell all that has changed after an index.
+func (s summary) datesReach(since uint64) bool {
+	return since >= max(s.Undated, s.Rewound) && s.Index-since <= math.MaxUint32
+}
+
+func (s summary) periodFrom(since uint64) cow.Period {
+	return cow.Period{Since: uint32(since), Until: uint32(s.Index)}
+}
+
 // WriteTo streams the diff. The stream marks its own end.
 func (d Diff) WriteTo(w io.Writer) (int64, error) {
-	st := d.state
-	period := cow.Period{Since: uint32(d.since), Until: uint32(st.Index)}
+	if d.hasHistory() {
+		return d.writeHistory(w, d.since)
+	}
 	return d.stream(w, diffVersion, func(out *frameWriter) error {
-		return st.file.Tree(st.Table).Diff(period, d.eachInode(func(number uint64, n *inode) error {
-			if number == 0 || number > st.LastInode {
-				return nil
-			}
-			relisted := n.isDir() && n.content.Changed(period)
-			if n.mode == 0 || relisted {
-				out.add(op{kind: opFree, inode: number})
-			}
-			if n.mode != 0 {
-				out.add(op{kind: opAttr, inode: number, attr: n.attr})
-			}
-			if relisted {
-				return out.addNames(number, n)
-			} else if n.mode == 0 || n.isDir() {
-				return nil
-			}
-			return n.content.Diff(period, d.blockWriter(out, number), out.holeWriter(number))
-		}), out.holeWriter(tableInode))
+		return d.writeChanges(out, baseline{period: d.state.periodFrom(d.since)})
+	})
+}
+
+// baseline is cow.Baseline for a whole volume.
+type baseline struct {
+	state  *state
+	period cow.Period
+}
+
+// eachChangedInode visits those that may differ, with the baseline of their content, and the holes of the table.
+func (s *Snapshot) eachChangedInode(base baseline, holes func(from, to uint64) error, visit func(uint64, *inode, cow.Baseline) error) error {
+	st, table := s.state, cow.Baseline{Period: base.period}
+	if base.state != nil {
+		table.Tree = st.file.Tree(base.state.Table)
+	}
+	return st.file.Tree(st.Table).Diff(table, s.eachInode(func(number uint64, n *inode) error {
+		if number == 0 || number > st.LastInode {
+			return nil
+		} else if base.state == nil {
+			return visit(number, n, cow.Baseline{Period: base.period})
+		}
+		if len(base.state.inodes) > maxLoadedInodes {
+			base.state.unload()
+		}
+		before, err := base.state.inode(number)
+		if err != nil {
+			return err
+		}
+		return visit(number, n, cow.Baseline{Tree: before.content})
+	}), holes)
+}
+
+func (s *Snapshot) writeChanges(out *frameWriter, base baseline) error {
+	return s.eachChangedInode(base, out.holeWriter(tableInode), func(number uint64, n *inode, before cow.Baseline) error {
+		changed, err := n.content.Changed(before)
+		if err != nil {
+			return err
+		}
+		relisted := n.isDir() && changed
+		if n.mode == 0 || relisted {
+			out.add(op{kind: opFree, inode: number})
+		}
+		if n.mode != 0 {
+			out.add(op{kind: opAttr, inode: number, attr: n.attr})
+		}
+		if relisted {
+			return out.addNames(number, n)
+		} else if n.mode == 0 || n.isDir() {
+			return nil
+		}
+		return n.content.Diff(before, s.blockWriter(out, number), out.holeWriter(number))
 	})
 }
 
 func (f *frameWriter) holeWriter(number uint64) func(from, to uint64) error {
 	return func(from, to uint64) error {
-		f.endBatch()
-		f.batch = append(f.batch, holesMark)
-		for _, field := range []uint64{number, from, to} {
-			f.batch = binary.AppendUvarint(f.batch, field)
-		}
-		f.endBatch()
+		f.mark(holesMark, number, from, to)
 		return f.err
 	}
 }
@@ -86,9 +124,9 @@ func (f *frameWriter) holeWriter(number uint64) func(from, to uint64) error {
 func (s *Store) Patch(r io.Reader) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	index, lastInode, err := readHeader(r, diffVersion)
+	h, err := readHeader(r, diffVersion)
 	if err == nil {
-		err = s.patch(r, index, lastInode)
+		err = s.patch(r, h)
 	}
 	if err != nil {
 		s.abandon(err)
@@ -115,27 +153,35 @@ func (s *Store) abandon(cause error) {
 	}
 }
 
-func (s *Store) patch(r io.Reader, index, lastInode uint64) error {
-	if index <= s.Index() {
+func (s *Store) patch(r io.Reader, h header) error {
+	had := s.Index()
+	if h.index <= had {
 		return readBody(r, func([]byte) error { return nil })
 	}
-	err := s.advance(index, func(st *state) error {
-		st.LastInode = max(st.LastInode, lastInode)
+	sections, take := &historyReader{}, (*state).applyChange
+	err := s.advance(h.index, func(st *state) error {
+		if h.inSections {
+			st.Index, take = had, sections.take // each moves it on
+			return nil
+		}
+		st.LastInode = max(st.LastInode, h.lastInode)
 		_, err := st.flush() // so that the table shows every inode
-		return err
+		return errors.Join(err, st.retain(nil))
 	})
 	if err != nil {
 		return err
 	}
 	err = readBody(r, func(frame []byte) error {
-		return s.change(func(st *state) error {
-			if frame[0] == holesMark {
-				return st.applyHoles(frame[1:])
-			}
-			return st.applyFrame(frame)
-		})
+		return s.change(func(st *state) error { return take(st, frame) })
 	})
-	return s.change(func(*state) error { return err })
+	return s.change(func(st *state) error { return cmp.Or(err, sections.end(st, h.index)) })
+}
+
+func (st *state) applyChange(frame []byte) error {
+	if frame[0] == holesMark {
+		return st.applyHoles(frame[1:])
+	}
+	return st.applyFrame(frame)
 }
 
 func (st *state) applyHoles(fields []byte) error {

@@ -25,9 +25,13 @@ func diffOf(t *testing.T, from *Store, since uint64) *bytes.Buffer {
 }
 
 // contents lists all that a store holds, whether or not a name leads to it.
-func contents(t *testing.T, store *Store) (lines []string) {
+func contents(t *testing.T, store *Store) []string {
 	snap, err := store.Snapshot()
 	require.NoError(t, err)
+	return contentsOf(t, snap)
+}
+
+func contentsOf(t *testing.T, snap *Snapshot) (lines []string) {
 	defer snap.Close()
 	st := snap.state
 	lines = append(lines, fmt.Sprint(st.Index, st.LastInode, st.UsedBytes, st.Orphans))

@@ -13,7 +13,7 @@
 //
 //	blocks.N    4 KiB blocks, copied on write (package cow): the inode table, each
 //	            folder's listing, each file's content, and the trees that find them
-//	checkpoint  a statefile with the log index, N, the inode table's root, and the slots in use
+//	checkpoint  a statefile with the log index, N, the inode table's root, the slots in use, and the points
 //
 // Every pointer carries the checksum of its block. After a crash a Store is
 // exactly its last checkpoint, so replaying the log from there is always right.

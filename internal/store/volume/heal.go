@@ -22,17 +22,38 @@ type BlockID struct {
 	Sum   uint64 `cbor:"3,keyasint"`
 }
 
-// ReadBlock serves another replica's FetchBlock.
+// ReadBlock serves another replica's FetchBlock, from the present or from a point.
 func (s *Store) ReadBlock(id BlockID) ([]byte, error) {
 	block := make([]byte, blockBytes)
-	err := s.viewInode(id.Inode, func(n *inode) error { return n.content.Read(id.Block, block) })
-	if err == nil && !(cow.Pointer{Sum: id.Sum}).Matches(block) {
-		err = errors.New("this replica holds another version")
-	}
+	err := s.view(func(st *state) error {
+		points, err := st.history.list()
+		if err != nil {
+			return err
+		}
+		p, err := st.find(id)
+		for ; err == nil && p.Sum != id.Sum && len(points) > 0; points = points[1:] {
+			p, err = newState(st.file, points[0].Summary).find(id)
+		}
+		if err != nil {
+			return err
+		} else if p.Sum != id.Sum {
+			return errors.New("this replica holds another version")
+		}
+		return st.file.ReadOne(p, block)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read block %d of inode %d: %w", id.Block, id.Inode, err)
 	}
 	return block, nil
+}
+
+// find returns what is in the place of a block, whatever its checksum.
+func (st *state) find(id BlockID) (cow.Pointer, error) {
+	n, err := st.inode(id.Inode)
+	if err != nil {
+		return cow.Pointer{}, err
+	}
+	return n.content.Find(id.Block)
 }
 
 // locate returns where count blocks of an inode are now.
@@ -77,12 +98,15 @@ func (s *Store) reread(ctx context.Context, number, block uint64, dst []byte) er
 	if len(damaged) == 0 {
 		return err
 	}
-	return s.heal(ctx, number, block, p, dst)
+	return s.heal(ctx, number, block, p, dst, func(st *state) (bool, error) {
+		now, err := st.find(BlockID{Inode: number, Block: block})
+		return now == p, err
+	})
 }
 
 // heal fills dst with another replica's copy of the damaged block at p, and
-// mends the block if the live state still has it.
-func (s *Store) heal(ctx context.Context, number, block uint64, p cow.Pointer, dst []byte) error {
+// mends the block if its slot is still held.
+func (s *Store) heal(ctx context.Context, number, block uint64, p cow.Pointer, dst []byte, held func(*state) (bool, error)) error {
 	good, err := s.fetch(ctx, BlockID{Inode: number, Block: block, Sum: p.Sum})
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -92,18 +116,18 @@ func (s *Store) heal(ctx context.Context, number, block uint64, p cow.Pointer, d
 	copy(dst, good)
 	slog.Warn("healed a damaged volume block from another replica", "dir", s.dir, "inode", number, "block", block)
 	// The reader has its bytes whatever comes of this. A full disk is no reason to give up the rest of the replica.
-	if err := s.mend(number, block, p, good); err != nil {
+	if err := s.mend(p, good, held); err != nil {
 		slog.Warn("cannot store the healed block", "dir", s.dir, "err", err)
 	}
 	return nil
 }
 
-func (s *Store) mend(number, block uint64, p cow.Pointer, good []byte) error {
-	return s.viewInode(number, func(n *inode) error {
-		if now, err := n.content.Find(block); err != nil || now != p {
+func (s *Store) mend(p cow.Pointer, good []byte, held func(*state) (bool, error)) error {
+	return s.view(func(st *state) error {
+		if still, err := held(st); err != nil || !still {
 			return err
 		}
-		return s.state.file.Mend(p, good)
+		return st.file.Mend(p, good)
 	})
 }
 

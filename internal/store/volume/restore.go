@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,15 +28,21 @@ func readFrame(r io.Reader) ([]byte, error) {
 	return body, nil
 }
 
-func readHeader(r io.Reader, version byte) (index, lastInode uint64, err error) {
-	header, err := readFrame(r)
+type header struct {
+	index, lastInode uint64
+	inSections       bool
+}
+
+// readHeader takes the given version, or historyVersion.
+func readHeader(r io.Reader, version byte) (header, error) {
+	frame, err := readFrame(r)
 	if err != nil {
-		return 0, 0, err
+		return header{}, err
 	}
-	if header[0] != version || len(header) != snapshotHeaderBytes {
-		return 0, 0, fmt.Errorf("stream version %d, but this program reads %d", header[0], version)
+	if frame[0] != version && frame[0] != historyVersion || len(frame) != snapshotHeaderBytes {
+		return header{}, fmt.Errorf("stream version %d, but this program reads %d and %d", frame[0], version, historyVersion)
 	}
-	return binary.LittleEndian.Uint64(header[1:]), binary.LittleEndian.Uint64(header[9:]), nil
+	return header{binary.LittleEndian.Uint64(frame[1:]), binary.LittleEndian.Uint64(frame[9:]), frame[0] == historyVersion}, nil
 }
 
 // readBody passes on each frame after the header, up to the stream's end.
@@ -66,12 +73,18 @@ func (st *state) applyFrame(frame []byte) error {
 }
 
 // receive builds a snapshot in the empty state st.
-func (st *state) receive(r io.Reader) (err error) {
-	if st.Index, st.LastInode, err = readHeader(r, snapshotVersion); err != nil {
+func (st *state) receive(r io.Reader) error {
+	h, err := readHeader(r, snapshotVersion)
+	if err != nil {
 		return err
 	}
-	st.file.Now = uint32(st.Index)
-	return readBody(r, st.applyFrame)
+	if !h.inSections {
+		st.Index, st.file.Now, st.LastInode = h.index, uint32(h.index), h.lastInode
+		return readBody(r, st.applyFrame)
+	}
+	var sections historyReader
+	err = readBody(r, func(frame []byte) error { return sections.take(st, frame) })
+	return cmp.Or(err, sections.end(st, h.index))
 }
 
 // Restore durably replaces the store by a snapshot, and leaves it as it was if

@@ -43,9 +43,12 @@ type Snapshot struct {
 	store *Store
 	state *state
 	pin   *cow.Pin
+
+	points []point
+	slots  cow.Set // of the state, without the points
 }
 
-// Snapshot pins the present state; Apply may go on while it is streamed.
+// Snapshot pins the present state and the points; Apply may go on while it is streamed.
 func (s *Store) Snapshot() (*Snapshot, error) {
 	snap := &Snapshot{store: s, state: newState(nil, summary{}), pin: &cow.Pin{}}
 	err := s.change(func(st *state) error {
@@ -53,7 +56,12 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 			return nil
 		}
 		flushed, err := st.flush()
-		snap.state, snap.pin = newState(st.file, flushed), st.file.Pin()
+		if err != nil {
+			return err
+		}
+		snap.state, snap.pin, snap.slots = newState(st.file, flushed), st.file.Pin(), st.file.Live()
+		snap.state.history = st.history
+		snap.points, err = st.history.list()
 		return err
 	})
 	if err != nil {
@@ -117,17 +125,22 @@ func (f *frameWriter) endBatch() {
 
 // WriteTo streams the snapshot. The stream marks its own end.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	return s.stream(w, snapshotVersion, func(out *frameWriter) error {
-		return s.state.file.Tree(s.state.Table).Walk(s.eachInode(func(number uint64, n *inode) error {
-			if n.mode == 0 {
-				return nil
-			}
-			if out.add(op{kind: opAttr, inode: number, attr: n.attr}); n.isDir() {
-				return out.addNames(number, n)
-			}
-			return n.content.Walk(s.blockWriter(out, number))
-		}))
-	})
+	if s.hasHistory() {
+		return s.writeHistory(w, 0)
+	}
+	return s.stream(w, snapshotVersion, s.writeAll)
+}
+
+func (s *Snapshot) writeAll(out *frameWriter) error {
+	return s.state.file.Tree(s.state.Table).Walk(s.eachInode(func(number uint64, n *inode) error {
+		if n.mode == 0 {
+			return nil
+		}
+		if out.add(op{kind: opAttr, inode: number, attr: n.attr}); n.isDir() {
+			return out.addNames(number, n)
+		}
+		return n.content.Walk(s.blockWriter(out, number))
+	}))
 }
 
 // stream writes the first frame and the last, and has body write those between.
@@ -197,7 +210,11 @@ func (s *Snapshot) readBlocks(ctx context.Context, number, first uint64, pointer
 	}
 	for j := 0; j < len(damaged) && err == nil; j++ {
 		i := damaged[j]
-		err = s.store.heal(ctx, number, first+uint64(i), pointers[i], dst[i*blockBytes:][:blockBytes])
+		err = s.store.heal(ctx, number, first+uint64(i), pointers[i], dst[i*blockBytes:][:blockBytes], s.stillPinned)
 	}
 	return err
+}
+
+func (s *Snapshot) stillPinned(now *state) (bool, error) {
+	return now.file == s.state.file && !s.pin.Revoked(), nil
 }

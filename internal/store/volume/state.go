@@ -23,6 +23,8 @@ type summary struct {
 	Undated uint64 `cbor:"20,keyasint,omitempty"`
 	// Births is empty below format level 5.
 	Births cow.Root `cbor:"21,keyasint,omitzero"`
+	// Rewound is the index of the last rewind, which changed blocks without dating them.
+	Rewound uint64 `cbor:"22,keyasint,omitempty"`
 }
 
 // state is a volume's inodes over one block file. It is not safe for concurrent use.
@@ -35,6 +37,7 @@ type state struct {
 	inodes  map[uint64]*inode
 	changed map[uint64]*inode // since the last flush
 	hints   map[string]hint
+	history history
 }
 
 func newState(file *cow.File, from summary) *state {

@@ -34,3 +34,43 @@ func (b bitmap) firstClear(from uint64) uint64 {
 }
 
 func (b bitmap) trimmed() bitmap { return bytes.TrimRight(b, "\x00") }
+
+// add puts the slots of others in the set.
+func (b *bitmap) add(others ...bitmap) {
+	for _, other := range others {
+		*b = append(*b, make([]byte, max(0, len(other)-len(*b)))...)
+		sum := (*b)[:len(other)]
+		for i, bits := range other {
+			sum[i] |= bits
+		}
+	}
+}
+
+func union(sets ...bitmap) (sum bitmap) {
+	sum.add(sets...)
+	return sum
+}
+
+func (b bitmap) without(other bitmap) bitmap {
+	rest := bytes.Clone(b)
+	for i := range min(len(rest), len(other)) {
+		rest[i] &^= other[i]
+	}
+	return rest
+}
+
+func (b bitmap) sizeBytes() (size int64) {
+	for _, eight := range b {
+		size += int64(bits.OnesCount8(eight)) * BlockBytes
+	}
+	return size
+}
+
+func (b bitmap) slots() (slots []uint64) {
+	for i, eight := range b {
+		for ; eight != 0; eight &= eight - 1 {
+			slots = append(slots, uint64(i*8+bits.TrailingZeros8(eight)))
+		}
+	}
+	return slots
+}

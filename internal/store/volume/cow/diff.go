@@ -20,13 +20,27 @@ type Period struct{ Since, Until uint32 }
 // Covers reports whether what p stands for may have changed in the period. A hole has no date, so it may.
 func (d Period) Covers(p Pointer) bool { return p.IsHole() || p.Born-d.Since-1 < d.Until-d.Since }
 
-// Changed reports whether a flushed tree may have changed in the period.
-func (t *Tree) Changed(d Period) bool { return d.Covers(t.top.get(0)) }
+// Baseline is what a flushed tree is compared with: another of the same File, or if that is nil, all that it was in a period.
+type Baseline struct {
+	Tree   *Tree
+	Period Period
+}
 
-// Diff visits, in order, all of a flushed tree that may have changed in a period: runs of up to 256 blocks,
+func (b Baseline) differs(p Pointer, level uint8, first uint64) (bool, error) {
+	if b.Tree == nil || p.IsHole() {
+		return b.Period.Covers(p), nil
+	}
+	other, err := b.Tree.find(first, level)
+	return other != p, err
+}
+
+// Changed reports whether a flushed tree may differ from a baseline.
+func (t *Tree) Changed(from Baseline) (bool, error) { return from.differs(t.top.get(0), t.height, 0) }
+
+// Diff visits, in order, all of a flushed tree that may differ from a baseline: runs of up to 256 blocks,
 // and stretches of holes as [from, to). It reads only the pages that have changed.
-func (t *Tree) Diff(d Period, blocks func(first uint64, pointers []Pointer) error, holes func(from, to uint64) error) error {
-	w := differ{tree: t, period: d, blocks: blocks, holes: holes}
+func (t *Tree) Diff(from Baseline, blocks func(first uint64, pointers []Pointer) error, holes func(from, to uint64) error) error {
+	w := differ{tree: t, baseline: from, blocks: blocks, holes: holes}
 	err := w.walk(&t.top, t.height, 0)
 	if err == nil {
 		err = w.add(span(t.height), MaxBlocks, Pointer{}) // the tree may have been taller
@@ -38,10 +52,10 @@ func (t *Tree) Diff(d Period, blocks func(first uint64, pointers []Pointer) erro
 }
 
 type differ struct {
-	tree   *Tree
-	period Period
-	blocks func(uint64, []Pointer) error
-	holes  func(uint64, uint64) error
+	tree     *Tree
+	baseline Baseline
+	blocks   func(uint64, []Pointer) error
+	holes    func(uint64, uint64) error
 
 	from, to uint64    // the run so far
 	run      []Pointer // empty if it is of holes
@@ -49,8 +63,10 @@ type differ struct {
 
 func (w *differ) walk(p *page, level uint8, base uint64) (err error) {
 	for i := 0; i < p.len() && err == nil; i++ {
-		switch first, pointer := base+uint64(i)*span(level), p.get(i); {
-		case !w.period.Covers(pointer):
+		first, pointer := base+uint64(i)*span(level), p.get(i)
+		var differs bool
+		switch differs, err = w.baseline.differs(pointer, level, first); {
+		case err != nil || !differs:
 		case level == 0 || p.isHole(i):
 			err = w.add(first, first+span(level), pointer)
 		default:

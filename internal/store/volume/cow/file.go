@@ -1,14 +1,14 @@
 // Package cow keeps trees of checksummed blocks in one file, and never
-// overwrites a block that a checkpoint or a snapshot can reach.
+// overwrites a block that a checkpoint, a snapshot or a point can reach.
 //
 // The file is an array of 4 KiB slots. Each is in one of these states:
 //
 //	free     may be handed out
 //	fresh    written since the last Freeze; only the live trees reach it, so it is rewritten in place
-//	frozen   reached by a checkpoint or snapshot, and by the live trees
-//	retired  was frozen and has been replaced; free after the next durable checkpoint, once no snapshot reaches it
+//	frozen   reached by a checkpoint, snapshot or point, and by the live trees
+//	retired  was frozen and has been replaced; free once none of those reaches it
 //
-// The caller serialises all calls, except Read, Mend, Sync and Warm.
+// The caller serialises all calls, except Read, Needed, Mend, Sync and Warm.
 package cow
 
 import (
@@ -57,8 +57,9 @@ func (p Pointer) Matches(block []byte) bool {
 
 // Space is what a checkpoint records about a File.
 type Space struct {
-	Used []byte    `cbor:"1,keyasint"` // a bit for each slot
+	Used []byte    `cbor:"1,keyasint"` // a bit for each slot of the live trees
 	Hot  []HotSlot `cbor:"2,keyasint"`
+	Kept []byte    `cbor:"3,keyasint,omitempty"` // the same for the points
 }
 
 // File is the block file.
@@ -70,10 +71,12 @@ type File struct {
 	reads *wait.Calls
 	hot   hotList
 
-	used, fresh bitmap
-	lowestFree  uint64   // no slot below it is free
-	retiring    []uint64 // retired, and the last checkpoint may reach them
-	retired     []uint64 // retired, and only snapshots may reach them
+	used        bitmap // all that are not free
+	live, fresh bitmap
+	saved       bitmap // what the last checkpoint reaches, or one that is being written
+	kept        bitmap // what points reach
+	lowestFree  uint64 // no slot below it is free
+	retiring    int64  // how many slots the next checkpoint will free
 	pins        []*Pin
 
 	queued     []byte // blocks for consecutive slots, not yet written
@@ -84,8 +87,10 @@ type File struct {
 func NewFile(file *os.File, space Space, reads *wait.Calls) *File {
 	// Neighbouring slots are seldom related, and the kernel reads ahead in the mount above.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
-	f := &File{file: file, reads: reads, used: space.Used}
-	f.used.set(0)
+	f := &File{file: file, reads: reads, live: space.Used, kept: space.Kept}
+	f.live.set(0)
+	f.saved = union(f.live, f.kept)
+	f.used = bytes.Clone(f.saved)
 	f.hot.load(space.Hot)
 	return f
 }
@@ -97,6 +102,10 @@ func (f *File) Close() error { return f.file.Close() }
 // slots allow, and returns the positions of those that are damaged. Without the
 // caller's lock, a block that was replaced meanwhile looks damaged too.
 func (f *File) Read(pointers []Pointer, dst []byte) (damaged []int, err error) {
+	return f.read(pointers, dst, func(first uint64, count int) { f.hot.touch(first, count) }) // f is nil for an empty volume
+}
+
+func (f *File) read(pointers []Pointer, dst []byte, touch func(first uint64, count int)) (damaged []int, err error) {
 	for start, end := 0, 0; start < len(pointers); start = end {
 		end = start + 1
 		if pointers[start].Slot == 0 {
@@ -107,7 +116,7 @@ func (f *File) Read(pointers []Pointer, dst []byte) (damaged []int, err error) {
 			end++
 		}
 		slot := pointers[start].Slot
-		f.hot.touch(slot, end-start)
+		touch(slot, end-start)
 		f.reads.Time(func() {
 			failpoint.Hit("volume.read")
 			_, err = f.file.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
@@ -157,6 +166,7 @@ func (f *File) replace(old Pointer, block []byte) (Pointer, error) {
 		}
 		f.lowestFree = slot + 1
 		f.used.set(slot)
+		f.live.set(slot)
 		f.fresh.set(slot)
 		f.hot.move(old.Slot, slot)
 		f.release(old)
@@ -178,9 +188,10 @@ func (f *File) release(p Pointer) {
 	case f.fresh.has(p.Slot):
 		f.fresh.unset(p.Slot)
 		f.free(p.Slot)
-	default:
-		f.retiring = append(f.retiring, p.Slot)
+	case !f.kept.has(p.Slot):
+		f.retiring++
 	}
+	f.live.unset(p.Slot)
 	f.hot.move(p.Slot, 0)
 }
 
@@ -210,11 +221,11 @@ func (f *File) Sync() error {
 // Freeze begins a checkpoint of the flushed trees. The caller records space with
 // their roots, and calls durable once that record has replaced the last one.
 func (f *File) Freeze() (space Space, durable func()) {
-	f.fresh = nil
-	unreachable := f.retiring
-	f.retiring = nil
-	return Space{Used: f.usedWithout(unreachable, f.retired).trimmed(), Hot: f.hot.save()}, func() {
-		f.retired = append(f.retired, unreachable...)
+	f.fresh, f.retiring = nil, 0
+	reached := union(f.live, f.kept)
+	f.saved.add(reached)
+	return Space{Used: bytes.Clone(f.live.trimmed()), Kept: bytes.Clone(f.kept.trimmed()), Hot: f.hot.save()}, func() {
+		f.saved = reached
 		f.reclaim()
 	}
 }

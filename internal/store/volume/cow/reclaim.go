@@ -25,10 +25,10 @@ type Pin struct {
 // Revoked reports whether the pin was ended to make room. From then on its blocks may look damaged.
 func (p *Pin) Revoked() bool { return p.revoked.Load() }
 
-// Pin keeps the flushed trees readable as they are now, until Unpin.
+// Pin keeps the flushed trees readable as they are now, and the kept ones, until Unpin.
 func (f *File) Pin() *Pin {
 	f.fresh = nil
-	pin := &Pin{slots: f.usedWithout(f.retiring, f.retired)}
+	pin := &Pin{slots: union(f.live, f.kept)}
 	f.pins = append(f.pins, pin)
 	return pin
 }
@@ -47,40 +47,32 @@ func (f *File) RevokePins() {
 }
 
 // RetiringBytes returns what is no longer in use, but stays on the disk until the next checkpoint.
-func (f *File) RetiringBytes() int64 { return int64(len(f.retiring)) * BlockBytes }
+func (f *File) RetiringBytes() int64 { return f.retiring * BlockBytes }
 
-func (f *File) usedWithout(lists ...[]uint64) bitmap {
-	used := slices.Clone(f.used)
-	for _, slot := range slices.Concat(lists...) {
-		used.unset(slot)
-	}
-	return used
-}
-
-// reclaim frees the retired slots that no snapshot reaches.
+// reclaim frees the retired slots that nothing reaches.
 func (f *File) reclaim() {
-	var freed []uint64
-	f.retired = slices.DeleteFunc(f.retired, func(slot uint64) bool {
-		if slices.ContainsFunc(f.pins, func(p *Pin) bool { return p.slots.has(slot) }) {
-			return false
-		}
+	unneeded := f.used.without(union(f.live, f.saved, f.kept))
+	pinnedBytes := unneeded.sizeBytes()
+	for _, pin := range f.pins {
+		unneeded = unneeded.without(pin.slots)
+	}
+	freed := unneeded.slots()
+	for _, slot := range freed {
 		f.free(slot)
-		freed = append(freed, slot)
-		return true
-	})
+	}
 	f.giveBack(freed)
-	if f.pinsCrowdTheDisk() {
+	if f.crowdsTheDisk(pinnedBytes - unneeded.sizeBytes()) {
 		f.pins[0].revoked.Store(true)
 		f.Unpin(f.pins[0])
 	}
 }
 
-func (f *File) pinsCrowdTheDisk() bool {
-	if len(f.retired) == 0 {
+func (f *File) crowdsTheDisk(pinnedBytes int64) bool {
+	if pinnedBytes == 0 {
 		return false
 	}
 	free, err := statefile.FreeBytes(f.file.Name())
-	return err == nil && int64(len(f.retired))*BlockBytes > mostPinnedPerFree*free
+	return err == nil && pinnedBytes > mostPinnedPerFree*free
 }
 
 // Trim gives the host back what no checkpoint names, such as the blocks of a diff that failed.

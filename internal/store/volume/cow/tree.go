@@ -67,12 +67,15 @@ func (t *Tree) child(p *page, i int) (*page, error) {
 }
 
 // Find returns the pointer to a block.
-func (t *Tree) Find(block uint64) (Pointer, error) {
-	if block >= span(t.height) {
+func (t *Tree) Find(block uint64) (Pointer, error) { return t.find(block, 0) }
+
+// find returns the entry that covers a block, so many pages above the lowest.
+func (t *Tree) find(block uint64, above uint8) (Pointer, error) {
+	if block >= span(t.height) || above > t.height {
 		return Pointer{}, nil
 	}
 	p, i := &t.top, 0
-	for level := t.height; level > 0 && !p.isHole(i); level-- {
+	for level := t.height; level > above && !p.isHole(i); level-- {
 		var err error
 		if p, err = t.child(p, i); err != nil {
 			return Pointer{}, err
