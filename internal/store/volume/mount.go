@@ -181,6 +181,14 @@ func (m *Mounted) Flush(ctx context.Context) error {
 	}
 }
 
+// Cut calls between, which must not block, once every write so far is in the log's queue, and before any later one is.
+func (m *Mounted) Cut(between func()) {
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	m.fs.send()
+	between()
+}
+
 func (f *fileSystem) flush() (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -168,25 +168,29 @@ func (s *Store) HistoryBytes() int64 {
 	return s.state.file.KeptBytes()
 }
 
-// HistoryBytesFrom returns, by point, what it and all later ones take beyond the present.
-func (s *Store) HistoryBytesFrom() (map[uint64]int64, error) {
+// SumPoints returns what the first of these points takes beyond the present, then the first two, and so on.
+func (s *Store) SumPoints(indexes []uint64) (sums []int64, _ error) {
 	snap, err := s.Snapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snap.Close()
 	var all cow.Set
-	sizes := map[uint64]int64{}
-	for _, p := range slices.Backward(snap.points) {
-		needed, err := snap.state.file.Needed(p.Reach)
-		if err != nil {
-			return nil, snap.report(err)
+	for _, index := range indexes {
+		if at := slices.Index(indexesOf(snap.points), index); at >= 0 {
+			needed, err := snap.state.file.Needed(snap.points[at].Reach)
+			if err != nil {
+				return nil, snap.report(err)
+			}
+			all.Add(needed)
 		}
-		all.Add(needed)
-		sizes[p.Summary.Index] = all.BytesBeyond(snap.slots)
+		sums = append(sums, all.BytesBeyond(snap.slots))
 	}
-	return sizes, nil
+	return sums, nil
 }
+
+// WithoutPoints returns a view of the present alone. It ends with the snapshot.
+func (s *Snapshot) WithoutPoints() *Snapshot { return s.of(point{Summary: s.state.summary}) }
 
 // At is Snapshot for one point, without the others.
 func (s *Store) At(index uint64) (*Snapshot, error) {

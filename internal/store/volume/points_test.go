@@ -154,12 +154,12 @@ func TestPointsShareBlocksAlsoInACopy(t *testing.T) {
 
 	for _, s := range []*Store{store, copyBySnapshot(t, store)} {
 		require.Less(t, diskBytes(t, s), int64(6<<20))
-		sizes, err := s.HistoryBytesFrom()
+		sizes, err := s.SumPoints([]uint64{last, emptied, first})
 		require.NoError(t, err)
-		require.InDelta(t, 1<<20, sizes[first], 64<<10)
-		require.Less(t, sizes[emptied], int64(64<<10))
+		require.InDelta(t, 1<<20, sizes[2], 64<<10)
+		require.Less(t, sizes[1], int64(64<<10))
 		require.NoError(t, errors.Join(s.Retain(last+1, []uint64{last}), s.Checkpoint()))
-		require.Equal(t, sizes[last], s.HistoryBytes())
+		require.Equal(t, sizes[0], s.HistoryBytes())
 		require.Less(t, diskBytes(t, s), int64(4<<20+512<<10))
 	}
 }
