@@ -79,6 +79,9 @@ func (in *Instance) DumpDatabase(ctx context.Context, dump, notes io.Writer) (ab
 }
 
 func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.Dump, err error) {
+	if err := in.Ensure(ctx, app.DB); err != nil {
+		return about, err
+	}
 	if err := in.prepareDump(ctx, notes); err != nil {
 		return about, err
 	}

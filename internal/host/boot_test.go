@@ -82,6 +82,7 @@ func TestConnectionsWaitForABoot(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	s.eval("0")
+	require.NoError(t, s.Ensure(s.context(), app.Cache))
 	s.crash(app.Cache)
 	// New connections keep coming from before the boot until after it.
 	require.Equal(t, "+PONG", s.eval(`

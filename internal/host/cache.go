@@ -200,8 +200,10 @@ func (in *Instance) giveUpBrokenCache(ctx context.Context, next app.Release) err
 // prepareCache makes the cache durable before a candidate that needs it so can take a job. stopFirst ends the current version.
 func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason string) error) error {
 	in := c.in
-	if !in.needsDurableCache(c.release) {
+	if !queuesJobs(c.release) {
 		return nil
+	} else if !in.needsDurableCache(c.release) {
+		return in.Ensure(ctx, app.Cache)
 	}
 	if is, _ := in.cacheDurability(); !is {
 		if err := stopFirst("Redis restarts with its keys to become durable, so the current version"); err != nil {

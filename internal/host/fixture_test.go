@@ -261,6 +261,7 @@ func (s *testStack) pids(text string) (pids []int) {
 // crash kills a running part and waits until the instance has noticed.
 func (s *testStack) crash(part app.Part) {
 	proc := s.running()[part]
+	require.NotNil(s.t, proc, "%s does not run", part)
 	require.NoError(s.t, proc.cell.Init.Signal(syscall.SIGKILL))
 	<-proc.gone
 }

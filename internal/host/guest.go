@@ -29,7 +29,7 @@ func (in *Instance) admitGuestDespite(ctx context.Context, excused func(error) b
 	}
 	// A guest writes to /data as the app does.
 	if err = in.spec.Spend(g.ctx, app.Web); err == nil {
-		err = in.ensureAll(g.ctx, app.DB, app.Cache)
+		err = in.ensureAll(g.ctx, in.usedServers()...)
 	}
 	if err == nil {
 		err = in.LeaveNoWebImage(g.ctx)

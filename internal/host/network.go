@@ -59,7 +59,16 @@ func (in *Instance) openNetwork() (*network, error) {
 	outbound := in.host.outbound
 	outbound.Gate, outbound.Logf, outbound.Unread = in.spec.Gate, in.log.Printf, box.Unread
 	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
-	return &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}, nil
+	n := &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}
+	for name := range serverPorts {
+		if links.Holds(name) {
+			continue
+		} else if err := n.holdCallers(name); err != nil {
+			n.close()
+			return nil, err
+		}
+	}
+	return n, nil
 }
 
 // limitCPU holds all that runs in the stack to the release's quota.

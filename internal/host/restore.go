@@ -311,15 +311,3 @@ func (s *start) awaitCalled(ctx context.Context, r *rebuild, called []app.Part) 
 	}
 	return lost
 }
-
-// mustBoot lists the servers that neither run nor have an image, and so have no port at which a caller could wait.
-func (in *Instance) mustBoot() (names []app.Part) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for name := range serverPorts {
-		if p := in.parts[name]; p.running == nil && !p.sealed.HasProcess() {
-			names = append(names, name)
-		}
-	}
-	return names
-}

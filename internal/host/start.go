@@ -154,7 +154,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 		s.in.host.opts.Logger.Warn("image is unusable", "stack", s.in.spec.ID, "part", s.name, "error", failed.error)
 	}
 	if s.name == app.Web {
-		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, app.DB, app.Cache) }); err != nil {
+		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, s.in.usedServers()...) }); err != nil {
 			return nil, err
 		}
 	}

@@ -26,14 +26,15 @@ var (
 // captured, and those that the table holds for the rest. It changes none of
 // them, so the parts can thaw at any point.
 type Save struct {
-	table *Table
+	table     *Table
+	heldPorts []int
 
 	mu      sync.Mutex // taken after table.mu
 	claimed []socket
 }
 
-// NewSave starts a Save, which must be closed.
-func (t *Table) NewSave() *Save { return &Save{table: t} }
+// NewSave starts a Save, which must be closed. A connection to one of heldPorts waits for a boot, and makes it busy.
+func (t *Table) NewSave(heldPorts ...int) *Save { return &Save{table: t, heldPorts: heldPorts} }
 
 // Claimer takes the TCP sockets of one frozen part.
 func (s *Save) Claimer(part app.Part) fdstate.Claimer { return claimer{s, part} }
@@ -48,8 +49,10 @@ func (c claimer) Claim(fd int) (string, error) {
 		return "", nil
 	}
 	// Finish would find a waiting connection too, but only after the images are written.
-	if _, err := inspect(fd); err != nil {
+	if v, err := inspect(fd); err != nil {
 		return "", err
+	} else if v.condition == reset && v.remote.Addr().IsLoopback() && slices.Contains(c.save.heldPorts, int(v.remote.Port())) {
+		return "", fmt.Errorf("%w: a connection to port %d waits for its server", fdstate.ErrBusy, v.remote.Port())
 	}
 	c.save.mu.Lock()
 	defer c.save.mu.Unlock()

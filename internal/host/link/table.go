@@ -104,6 +104,18 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 // WasConnected reports whether the part's image has a connection to a port of the stack, be it one that has ended.
 func (t *Table) WasConnected(part app.Part, port int) bool { return t.called[call{part, uint16(port)}] }
 
+// Holds reports whether the table has any socket of the part's.
+func (t *Table) Holds(part app.Part) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.held {
+		if s.part == part {
+			return true
+		}
+	}
+	return false
+}
+
 // Supplier lends a part's sockets to its restore. The table goes on watching them until Release.
 func (t *Table) Supplier(part app.Part) fdstate.Supplier { return supplier{t, part} }
 

@@ -30,7 +30,7 @@ import (
 // Config is the command line of a run. Results of different versions are
 // compared with it, so flags keep their names and meanings.
 type Config struct {
-	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, verbs; or one of mixed-storm, full-storm, far, cycle, small, sweep, variety and overload, which have defaults of their own."`
+	Scenarios []string `arg:"" optional:"" help:"What to run: lone, unseen, peers, storm (the default four), kept, slow-disk, burst, failover, cold, awake, sleep, idle, idle-disk (its first part), verbs; or one of mixed-storm, full-storm, far, cycle, small, sweep, variety and overload, which have defaults of their own."`
 	Quick     bool     `help:"Cut a scenario that has defaults of its own down to under three minutes."`
 
 	Binary    string   `group:"Cluster" type:"path" help:"The tidewell program (default: the one beside this)."`
@@ -51,7 +51,7 @@ type Config struct {
 	CacheMB  int      `group:"Stacks" default:"100" help:"Data in Redis."`
 	Stacks   int      `group:"Stacks" default:"8" help:"How many stacks have those sizes. The rest of a storm or burst are light."`
 	Lighter  int      `group:"Stacks" default:"16" help:"How many times smaller a light stack is."`
-	Sleepers int      `group:"Stacks" default:"100" help:"How many tiny stacks the idle scenario adds. Each takes about 150 MB."`
+	Sleepers int      `group:"Stacks" default:"100" help:"How many tiny stacks the idle scenario adds. Each takes about 40 MB."`
 	Runtimes []string `group:"Stacks" default:"node,python,go" help:"The apps to mix: redmine, miniflux, gitea, or the reference app in node, python, go, java or ruby. Add -text or -objects for such a heap, and then -forked for workers in python or ruby."`
 	Apps     string   `group:"Stacks" type:"path" placeholder:"DIR" help:"Take the apps from where 'tidelab apps' built them (default: build them now)."`
 
@@ -83,7 +83,7 @@ type Config struct {
 var scenarios = map[string]func(*run, context.Context) error{
 	"lone": (*run).lone, "unseen": (*run).unseen, "kept": (*run).kept, "peers": (*run).peers, "cold": (*run).cold,
 	"sleep": (*run).sleep, "storm": (*run).storm, "slow-disk": (*run).slowDisk, "failover": (*run).failover, "burst": (*run).burst,
-	"awake": (*run).awake, "idle": (*run).idleCost, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
+	"awake": (*run).awake, "idle": (*run).idleCost, "idle-disk": (*run).idleDisk, "verbs": (*run).verbs, "cycle": (*run).cycle, "small": (*run).small,
 	"sweep": (*run).sweep, "variety": (*run).variety, "overload": (*run).overload, "far": (*run).far, "mixed-storm": (*run).storm, "full-storm": (*run).storm,
 }
 

@@ -19,6 +19,9 @@ func (r *run) idleCost(ctx context.Context) error {
 	if r.own == nil {
 		return errors.New("this scenario looks into the nodes and restarts them, so it cannot run with --api")
 	}
+	if err := r.idleDisk(ctx); err != nil {
+		return err
+	}
 	tiny := r.fullSize(0)
 	tiny.size.HeapMB, tiny.size.DBMB, tiny.size.CacheMB, tiny.home = 1, 1, 1, ""
 	// Every node gets a stack first, so that its fixed pool of sandboxes is in both readings.

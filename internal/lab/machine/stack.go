@@ -153,12 +153,15 @@ func EachFile(paths []string, fn func(*os.File) error) error {
 	return nil
 }
 
-// DiskBytes returns the space that the files below paths take.
+// DiskBytes returns the space that the files below paths take. A file with several names counts once.
 func DiskBytes(paths ...string) (total int64, err error) {
+	counted := map[[2]uint64]bool{}
 	err = EachFile(paths, func(file *os.File) error {
 		var st unix.Stat_t
 		err := unix.Fstat(int(file.Fd()), &st)
-		total += st.Blocks * 512
+		if id := [2]uint64{st.Dev, st.Ino}; !counted[id] {
+			total, counted[id] = total+st.Blocks*512, true
+		}
 		return err
 	})
 	return total, err
