@@ -34,6 +34,7 @@ func TestAnAppThatDoesNotListenYetIsWaking(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	c.Deploy("deaf", harness.Folder(t, map[string]string{"Procfile": "web: exec sleep 600"}), "--no-start")
+	c.Tidewell("redis", "deaf", "PING")
 	require.Equal(t, http.StatusServiceUnavailable, c.Get(c.Nodes[0], "deaf", "/").Status)
 	statusBecomes(c, c.API(c.Nodes[0]), "deaf", "it is waking beside a cache that runs", func(s client.Status) bool {
 		c.Get(c.Nodes[0], "deaf", "/")
