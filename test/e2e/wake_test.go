@@ -78,6 +78,9 @@ func partsWakeOnlyWhenAskedOrConnected(t *testing.T, c *harness.Cluster, name st
 	}
 
 	c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": `web: node -e "require('http').createServer((_, r) => r.end()).listen(process.env.PORT)"`}))
+	requireParts(app.Awake, app.Awake, app.Stopped, app.Stopped)
+	c.Tidewell("redis", name, "PING")
+	c.SQL(name, "SELECT 1")
 	c.Tidewell("sleep", name)
 	require.Equal(t, "image", c.Get(c.Nodes[1], name, "/").Wake())
 	requireParts(app.Awake, app.Awake, app.Asleep, app.Asleep)

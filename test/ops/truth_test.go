@@ -46,7 +46,7 @@ func TestAWakeIsTimedToItsFirstAnswer(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Faults: true, Env: harness.Paged}) // so that there are faults to show
 	c.Deploy("timed", testApp(t))
-	c.SQL("timed", "SELECT 1")
+	c.Tidewell("run", "timed", "--", "sh", "-c", `psql -c "" "$DATABASE_URL"`)
 
 	c.Sleep("timed")
 	request, err := harness.NewRequest(c.Context(), c.Nodes[1], http.MethodGet, "timed", "/events", nil)
