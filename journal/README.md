@@ -17,6 +17,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
+| Data and ownership | [idle-stacks](design/idle-stacks.md) | A database or cache is made at its first connection, which cuts an empty app from 113 MiB to 6.7. |
 | Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
