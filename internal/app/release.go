@@ -56,6 +56,9 @@ type Release struct {
 	// each write waits for two disks and nothing is evicted. Turn it on for queues: see journal/design/durable-cache.md.
 	Redis string `cbor:"51,keyasint,omitempty" json:"redis,omitempty" level:"5"`
 
+	// History is how long points are kept: zero for the default, or NoHistory.
+	History time.Duration `cbor:"120,keyasint,omitempty" json:"history_ns,omitempty" level:"5"`
+
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
 	// Ceiling holds the limits that the operator last gave, and zero for the others.

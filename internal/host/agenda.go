@@ -72,12 +72,28 @@ func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*proces
 func (in *Instance) readQueues(ctx context.Context, workers queues.Workers) (queues.Outlook, error) {
 	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
 	defer cancel()
-	cache, err := in.ensure(ctx, app.Cache) // a worker that is at its job says nothing to it
+	dial, err := in.cacheDialer(ctx) // a worker that is at its job says nothing to it
 	if err != nil {
 		return queues.Outlook{}, err
 	}
-	dial := func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }
 	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), workers)
+}
+
+// CountJobs returns how many the cache's queues hold.
+func (in *Instance) CountJobs(ctx context.Context) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
+	defer cancel()
+	dial, err := in.cacheDialer(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return queues.Count(ctx, dial, service.RedisReader, in.readerPassword())
+}
+
+// cacheDialer wakes the cache.
+func (in *Instance) cacheDialer(ctx context.Context) (func(context.Context) (net.Conn, error), error) {
+	cache, err := in.ensure(ctx, app.Cache)
+	return func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, err
 }
 
 // readerPassword is the same on every node that may wake the cache. An ID has a random part, and the app is not told it.

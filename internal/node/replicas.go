@@ -53,7 +53,7 @@ func (n *node) replicaAdded(id app.ID) {
 		n.schedules.Set(id, release)
 		n.schedules.SetAlarm(id, state.WakeUnix)
 	}
-	for _, release := range state.Releases {
+	for _, release := range state.AllReleases() {
 		n.fetchBundle(id, release)
 	}
 }
@@ -96,7 +96,7 @@ func (n *node) weigh(id app.ID) (w placement.Weight) {
 		return w
 	}
 	state, _ := n.stacks.Peek(id) // a damaged replica is weighed again when it is rebuilt
-	w.Bytes = state.DataBytes + state.DBBytes + state.CacheBytes
+	w.Bytes = state.DataBytes + state.DBBytes + state.CacheBytes + state.History.Bytes
 	hasImages := n.stacks.Keeper.HasImages(id, state.State)
 	if hasImages || state.Open {
 		for _, part := range app.Parts {
@@ -139,7 +139,7 @@ func (n *node) supplyReleases(ctx context.Context, id app.ID, to peer.ID) error 
 	if members := n.cluster.Members; state.Level > members.LevelOf(to) { // it would refuse each copy, for as long as the job lasts
 		return fmt.Errorf("the app is at format level %d: upgrade %s", state.Level, members.Name(to))
 	}
-	for _, release := range state.Releases {
+	for _, release := range state.AllReleases() {
 		if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil {
 			n.logger.Warn("release files are not here to be passed on", "stack", id, "version", release.Version, "error", err)
 		} else if err := n.bundles.CopyTo(ctx, release.Bundle, to); err != nil {

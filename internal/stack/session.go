@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
 	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/store/volume"
 )
@@ -151,6 +152,8 @@ func (t ties) IsAlone() bool                          { return len(t.s.manager.o
 func (t ties) ExpectsReboot() bool                    { return t.s.manager.ExpectsReboot() }
 func (t ties) End(cause error)                        { t.s.end(cause) }
 func (t ties) GiveUp(cause error)                     { t.s.giveUp(cause) }
+
+func (t ties) HistoryRoom(state ledger.State) int64 { return t.s.manager.HistoryRoom(t.s.ID, state) }
 
 func (t ties) Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error) {
 	return t.s.manager.Runner.Mount(store, log, opts)

@@ -118,6 +118,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	m.background.Go(m.scrubForever)
+	m.background.Go(m.trimHistoriesForever)
 	return m
 }
 

@@ -24,6 +24,9 @@ const (
 	ToMove    Purpose = "move"
 	ToRenew   Purpose = "renewal"
 	ToDestroy Purpose = "destroy"
+	ToRewind  Purpose = "rewind"
+
+	ToKeepHistory Purpose = "history"
 )
 
 // Visit keeps a stack on this node, and awake, for an operator's verb. It belongs to one epoch.

@@ -16,10 +16,14 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/format"
 	"tidewell/internal/front/route"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
+	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/user/client"
 )
@@ -41,6 +45,12 @@ func explain(err error) *client.Error {
 	switch {
 	case is(route.ErrNoApp):
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
+	case is(ledger.ErrNoPoint):
+		return failure(http.StatusNotFound, "%v; `tidewell history` lists them", err)
+	case is(epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):
+		return failure(http.StatusConflict, "%v", err)
+	case is(epoch.ErrNoHistoryRoom):
+		return failure(http.StatusInsufficientStorage, "%v", err)
 	case is(bundle.ErrInvalid, service.ErrPortTaken, placement.ErrNoSuchNode):
 		return failure(http.StatusBadRequest, "%v", err)
 	case is(bundle.ErrNoRoom):

@@ -100,6 +100,10 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
 	a.handleAtHome("POST /v1/apps/{name}/backup/database", nil, a.dumpDatabase)
 	a.handleAtHome("POST /v1/apps/{name}/backup/data", nil, a.archiveData)
+	a.handleAtHome("GET /v1/apps/{name}/points", nil, a.history)
+	a.handleAtHome("POST /v1/apps/{name}/points", nil, a.mark)
+	a.handleAtHome("GET /v1/apps/{name}/rewind", nil, a.previewRewind)
+	a.handleAtHome(rewindPattern, nil, a.rewind)
 	a.handleAtHome(restorePattern, nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 

@@ -154,6 +154,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 			return next, err
 		}
 		change.Note = fmt.Sprintf("rollback to v%d", base.Version)
+		base.History = current.History // or going back could drop the way forward
 		if change.KeepEnv {
 			base.Env, base.EnvFromFile = current.Env, current.EnvFromFile
 		}
@@ -199,11 +200,11 @@ func (a *API) earlierRelease(id app.ID, version, current int) (app.Release, erro
 	if version < 0 {
 		version = current - 1
 	}
-	at := slices.IndexFunc(state.Releases, func(r app.Release) bool { return r.Version == version })
-	if at < 0 {
+	earlier, found := state.FindRelease(version)
+	if !found {
 		return app.Release{}, failure(http.StatusNotFound, "there is no release v%d to go back to: `tidewell releases %s` lists those that are kept", version, id.Name())
 	}
-	return state.Releases[at], nil
+	return earlier, nil
 }
 
 func (a *API) releases(w http.ResponseWriter, call stackCall) error {

@@ -9,14 +9,18 @@ import (
 )
 
 // The calls that stop an app's current version. One that is cut off after that costs the app a boot.
-const deployPattern, restorePattern = "POST /v1/apps/{name}/releases", "POST /v1/apps/{name}/restore"
+const (
+	deployPattern  = "POST /v1/apps/{name}/releases"
+	restorePattern = "POST /v1/apps/{name}/restore"
+	rewindPattern  = "POST /v1/apps/{name}/rewind"
+)
 
 // changeGrace is what a home that stops gives them too.
 const changeGrace = 30 * time.Second
 
 // outlastingStop has FinishChanges wait for the call, if it is one of those.
 func (a *API) outlastingStop(pattern string, handler Handler) Handler {
-	if pattern != deployPattern && pattern != restorePattern {
+	if pattern != deployPattern && pattern != restorePattern && pattern != rewindPattern {
 		return handler
 	}
 	return func(w http.ResponseWriter, r *http.Request) error {

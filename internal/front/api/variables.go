@@ -95,7 +95,12 @@ func (a *API) shellThatDropsNames(call stackCall, r app.Release) (host.Dropper, 
 
 // nameRolledBack tells which variables a rollback changes, but not their values.
 func nameRolledBack(current, earlier map[string]string, out io.Writer) {
-	var names []string
+	if names := changedNames(current, earlier); len(names) > 0 {
+		fmt.Fprintf(out, "Changing these variables back, which --keep-env would not: %s.\n", strings.Join(names, ", "))
+	}
+}
+
+func changedNames(current, earlier map[string]string) (names []string) {
 	for name, value := range earlier {
 		if present, isSet := current[name]; !isSet || present != value {
 			names = append(names, name)
@@ -106,7 +111,6 @@ func nameRolledBack(current, earlier map[string]string, out io.Writer) {
 			names = append(names, name+" (removed)")
 		}
 	}
-	if slices.Sort(names); len(names) > 0 {
-		fmt.Fprintf(out, "Changing these variables back, which --keep-env would not: %s.\n", strings.Join(names, ", "))
-	}
+	slices.Sort(names)
+	return names
 }

@@ -51,7 +51,14 @@ type reader struct {
 // Read looks at the queues. With an error it returns what it had found.
 // If the cache does not know the user, as one that an earlier release booted, the default user reads.
 func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, workers Workers) (Outlook, error) {
-	r := reader{workers: workers, Client: redis.NewClient(&redis.Options{
+	r := reader{workers: workers, Client: connect(dial, user, password)}
+	defer r.Close()
+	err := cmp.Or(r.sidekiq(ctx), eachBullQueue(ctx, r.Client, func(queue string) error { return r.bullQueue(ctx, queue) }), ctx.Err())
+	return r.Outlook, err
+}
+
+func connect(dial func(context.Context) (net.Conn, error), user, password string) *redis.Client {
+	return redis.NewClient(&redis.Options{
 		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dial(ctx)
 			if err != nil {
@@ -67,10 +74,7 @@ func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), use
 			return err
 		},
 		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
-	})}
-	defer r.Close()
-	err := cmp.Or(r.sidekiq(ctx), r.bullMQ(ctx), ctx.Err())
-	return r.Outlook, err
+	})
 }
 
 // failed leaves out Redis's answer for a key of the app's own, which only has a queue's name.
@@ -107,11 +111,11 @@ func (r *reader) noteJob(dueUnixMilli float64) {
 	}
 }
 
-// bullMQ finds queues under any prefix. A repeating job is a delayed one that adds its successor.
-func (r *reader) bullMQ(ctx context.Context) error {
-	metas := r.ScanType(ctx, 0, "*:*:meta", scanStep, "hash").Iterator()
+// eachBullQueue finds queues under any prefix, and visits the start of their keys.
+func eachBullQueue(ctx context.Context, cache *redis.Client, visit func(queue string) error) error {
+	metas := cache.ScanType(ctx, 0, "*:*:meta", scanStep, "hash").Iterator()
 	for meta := range metas.Vals(ctx) {
-		if err := r.bullQueue(ctx, strings.TrimSuffix(meta, "meta")); err != nil {
+		if err := visit(strings.TrimSuffix(meta, "meta")); err != nil {
 			return err
 		}
 	}
@@ -119,6 +123,7 @@ func (r *reader) bullMQ(ctx context.Context) error {
 }
 
 // bullQueue reads in the order that jobs move, so that none slips between two reads.
+// A repeating job is a delayed one that adds its successor.
 func (r *reader) bullQueue(ctx context.Context, queue string) error {
 	if err := r.noteDue(ctx, queue+"delayed", bullTicks); err != nil {
 		return err

@@ -71,7 +71,7 @@ func readRows(w *sim.World, store *volume.Store) (list []int, err error) {
 	}
 	defer snapshot.Close()
 	var content bytes.Buffer
-	if _, err := snapshot.WriteTo(&content); err != nil {
+	if _, err := snapshot.WithoutPoints().WriteTo(&content); err != nil {
 		return nil, err
 	}
 	for _, row := range rowPattern.FindAllSubmatch(content.Bytes(), -1) {

@@ -137,6 +137,7 @@ func (*mount) SetTimes(string, volume.Times) error { return nil }
 func (*mount) SetQuota(int64)              {}
 func (*mount) Flush(context.Context) error { return nil }
 func (*mount) RemoveDeadSockets() error    { return nil }
+func (*mount) Cut(between func())          { between() }
 func (*mount) Abort()                      {}
 
 type instance struct {

@@ -47,14 +47,18 @@ type Epoch struct {
 	log       *group.Handle
 	tenure    *ledger.Tenure
 
-	calledOut atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
-	stopping  atomic.Bool // the save that is under way stops the parts
+	calledOut  atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
+	stopping   atomic.Bool // the save that is under way stops the parts
+	pointIsDue atomic.Bool // followWrites runs
 
 	mu        sync.Mutex    // guards the fields below
 	instance  Instance      // nil until something must run
 	resealing chan struct{} // closed once a save that found no instance is undone
 	deferred  *deferredRelease
 	loss      error // of the cache, in the seal
+
+	rewind      *Rewind
+	rewindTaken bool // from a Save until its Thaw
 }
 
 // New returns an epoch that is yet to be claimed, and that lasts until ctx ends.

@@ -23,14 +23,17 @@ const hurriedLook = 2 * time.Second
 type draft struct {
 	seal   ledger.Seal
 	frozen Instance // nil unless it needs a thaw
+	rewind *Rewind
 }
 
 // Save makes images that match the committed volumes. Seal or Thaw must follow, unless the epoch ends.
 // With stop the parts end cleanly instead. Hurried says that requests are held meanwhile.
 func (e *Epoch) Save(ctx context.Context, stop, hurried bool) (err error) {
-	e.draft = draft{}
+	e.draft = draft{rewind: e.takeRewind()}
 	seal, instance := &e.draft.seal, e.instanceToSave()
-	if instance == nil {
+	if e.draft.rewind != nil {
+		return e.saveForRewind(ctx, instance, *e.draft.rewind)
+	} else if instance == nil {
 		*seal = ledger.Seal{Sealed: e.Before.Sealed, Used: e.Before.Used, WakeUnix: e.inheritedWake()}
 		return nil
 	}
@@ -43,6 +46,20 @@ func (e *Epoch) Save(ctx context.Context, stop, hurried bool) (err error) {
 	}
 	seal.WakeUnix = e.nextWake(ctx, instance, hurried)
 	seal.Used = usedParts(instance.Parts(), e.Before.Used)
+	if err := e.freeze(ctx, instance); err != nil {
+		return err
+	}
+	if seal.Sealed, err = instance.Save(ctx); err != nil {
+		return fmt.Errorf("save: %w", err)
+	}
+	e.noteDevice(seal.Sealed)
+	seal.Sealed.WakeBytes += e.WakeBytes.Load()
+	failpoint.Hit("sleep.saved")
+	return e.Flush(ctx) // a part that could not be captured has written its files as it stopped
+}
+
+// freeze stills the parts, and commits all that they have written.
+func (e *Epoch) freeze(ctx context.Context, instance Instance) error {
 	e.Pool.CloseIdle()
 	failpoint.Hit("sleep.freezing")
 	if err := instance.Freeze(ctx); err != nil {
@@ -54,13 +71,7 @@ func (e *Epoch) Save(ctx context.Context, stop, hurried bool) (err error) {
 		return err
 	}
 	failpoint.Hit("sleep.flushed")
-	if seal.Sealed, err = instance.Save(ctx); err != nil {
-		return fmt.Errorf("save: %w", err)
-	}
-	e.noteDevice(seal.Sealed)
-	seal.Sealed.WakeBytes += e.WakeBytes.Load()
-	failpoint.Hit("sleep.saved")
-	return e.Flush(ctx) // a part that could not be captured has written its files as it stopped
+	return nil
 }
 
 // Thaw lets the stack run on after a Save.
@@ -70,6 +81,7 @@ func (e *Epoch) Thaw() {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.rewindTaken = false
 	if e.resealing != nil {
 		close(e.resealing)
 		e.resealing = nil
@@ -83,13 +95,20 @@ func (e *Epoch) Seal() error {
 	seal.Failure = e.Failure(e.State())
 	failpoint.Hit("sleep.sealing")
 	seal.Unwell = e.Unwell.Load()
-	committed := e.tenure.Append(ledger.Record{Kind: ledger.KindSeal, Seal: seal})
+	committed := e.tenure.Append(e.sealRecord(seal))
 	failpoint.Hit("sleep.proposed")
 	if err := <-committed; err != nil {
 		return err
 	}
 	failpoint.Hit("sleep.sealed")
 	return nil
+}
+
+func (e *Epoch) sealRecord(seal ledger.Seal) ledger.Record {
+	if e.draft.rewind != nil {
+		return e.draft.rewind.record(e.Before.Used)
+	}
+	return ledger.Record{Kind: ledger.KindSeal, Seal: seal, History: e.editAtSeal()}
 }
 
 func (e *Epoch) stopsToSleep() bool { return e.stopping.Load() || e.node.ExpectsReboot() }

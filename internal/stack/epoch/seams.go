@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
 )
 
@@ -23,6 +24,7 @@ type Instance interface {
 	Busy(context.Context) string
 	Blockages() []sandbox.Blockage
 	NextWake(ctx context.Context, earlier time.Time) time.Time
+	CountJobs(context.Context) (int64, error)
 	Workers() []app.WorkerStatus
 	Logf(format string, args ...any)
 	Freeze(context.Context) error
@@ -54,6 +56,7 @@ type Mount interface {
 	SetTimes(path string, times volume.Times) error
 	RemoveDeadSockets() error
 	Flush(context.Context) error
+	Cut(between func())
 	Abort()
 }
 
@@ -65,6 +68,8 @@ type Node interface {
 	FetchBlock(context.Context, app.Part, image.Ref, image.BlockID) ([]byte, error)
 	// DiskFree returns the least room among the replicas.
 	DiskFree() int64
+	// HistoryRoom returns what the points may take.
+	HistoryRoom(ledger.State) int64
 	// IsAlone reports whether no other replica could take the stack.
 	IsAlone() bool
 	// Visits returns how many the epoch has let in, and how many are inside, as of one instant.

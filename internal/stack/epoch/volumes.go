@@ -84,7 +84,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 			opts.StoresBirths = func() bool { return e.tenure.Level() >= format.Five }
 			opts.SpareDeviceName = opts.Dir // a paused former home on this machine keeps the other
 		}
-		mount, err := e.node.Mount(store, e.tenure.VolumeLog(part), opts)
+		mount, err := e.node.Mount(store, watchedLog{e.tenure.VolumeLog(part), e}, opts)
 		if err != nil {
 			err = fmt.Errorf("mount %s volume: %w", part, err)
 			e.leaveFailedReplica(err)

@@ -108,6 +108,11 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 			m.holdsDeleted.Store(true)
 		}
 	}
+	if verdict == Accepted && (record.History != nil || record.Rewinds()) {
+		if err := m.followHistory(index, record, &next); err != nil {
+			return nil, err
+		}
+	}
 	// The state follows the volume, so that a checkpoint never claims a write that it lacks.
 	m.mu.Lock()
 	if !next.Holds(m.state.Epoch) && next.Epoch != m.state.Epoch {
@@ -119,7 +124,7 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 	if alarmed {
 		m.set.hooks().Alarmed(m.id, next.WakeUnix)
 	}
-	if verdict == Accepted && record.Kind == KindRelease {
+	if verdict == Accepted && record.Releases() {
 		m.set.hooks().Released(m.id, record.Release)
 	}
 	return verdict, nil

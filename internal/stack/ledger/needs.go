@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/store/group/core"
@@ -17,7 +15,7 @@ type Needs struct {
 
 // NeedsOf adds up a state and the records that follow it. It judges none, as they may not have committed.
 func NeedsOf(state Hint, records []core.Record) (Needs, error) {
-	needs := Needs{Releases: slices.Clone(state.Releases), Seals: []image.Sealed{state.Sealed}}
+	needs := Needs{Releases: state.AllReleases(), Seals: []image.Sealed{state.Sealed}}
 	for _, stored := range records {
 		if stored.Index <= state.Applied {
 			continue
@@ -25,7 +23,7 @@ func NeedsOf(state Hint, records []core.Record) (Needs, error) {
 		switch record, err := Decode(stored.Data); {
 		case err != nil:
 			return Needs{}, err
-		case record.Kind == KindRelease:
+		case record.Releases():
 			needs.Releases = append(needs.Releases, record.Release)
 		case record.Kind == KindSeal:
 			needs.Seals = append(needs.Seals, record.Seal.Sealed)

@@ -42,6 +42,7 @@ const (
 	KindCache // from format.Five on, as are those below
 	KindWatch
 	KindDomains
+	KindPoint
 )
 
 // Record is one entry of a stack's log. All but an activation carry the epoch of
@@ -64,6 +65,27 @@ type Record struct {
 	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
 	// Domains is what a KindDomains sets.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
+	// History is all that a KindPoint has. A seal may have it too.
+	History *Edit `cbor:"70,keyasint,omitempty" level:"5"`
+	// Rewind makes a seal one, and Release is then the next.
+	Rewind Rewind `cbor:"71,keyasint,omitzero" level:"5"`
+}
+
+// Rewind takes the volumes back to a point, and leaves the cache's file stale.
+type Rewind struct {
+	To     uint64 `cbor:"1,keyasint,omitempty" level:"5"`
+	UnixMS int64  `cbor:"2,keyasint,omitempty" level:"5"`
+}
+
+// Rewinds reports whether the record is a rewind's seal.
+func (r Record) Rewinds() bool { return r.Rewind.To != 0 }
+
+// Releases reports whether the record brings a release.
+func (r Record) Releases() bool { return r.Kind == KindRelease || r.Rewinds() }
+
+// revises is false for what a busy stack records all the time, so that it does not outdate the claim of a takeover.
+func (r Record) revises() bool {
+	return r.Kind != KindWrite && (r.Kind != KindPoint || r.History.Add.Cause != app.AfterWrites)
 }
 
 // Activation makes a node the owner.
@@ -139,7 +161,7 @@ func Decode(b []byte) (Record, error) {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
-	if kind < KindActivate || kind > KindDomains || int(b[2]) >= len(storedParts) {
+	if kind < KindActivate || kind > KindPoint || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
 	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}
@@ -152,6 +174,8 @@ func Decode(b []byte) (Record, error) {
 	}
 	if err := decoding.Unmarshal(b[headerBytes:], &r); err != nil {
 		return Record{}, fmt.Errorf("%w: %w", errBadRecord, err)
+	} else if kind == KindPoint && r.History == nil {
+		return Record{}, fmt.Errorf("%w: a point with no content", errBadRecord)
 	}
 	return r, nil
 }

@@ -19,5 +19,6 @@ func (m *Machine) Salvage(index uint64) {
 	state.DurableCache = false // its file may lack values that were served
 	state.Watch = Watch{}      // and the lost records may have claimed calls
 	state.Domains = nil        // or given a domain up
+	state.History.Points = m.keptPoints(state.History)
 	m.setState(state)
 }

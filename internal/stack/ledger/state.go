@@ -22,7 +22,7 @@ const (
 // changes a map or slice in place, so a copy of a State is a snapshot.
 type State struct {
 	Applied uint64 `cbor:"1,keyasint"`
-	// Revision is the index of the last accepted record that was not a write.
+	// Revision is the index of the last accepted record that was not a write, or the point that follows writes.
 	Revision uint64 `cbor:"2,keyasint"`
 	// Level is the highest of any accepted record.
 	Level format.Level `cbor:"50,keyasint,omitempty" level:"5"`
@@ -53,6 +53,8 @@ type State struct {
 	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
 	Watch     Watch         `cbor:"54,keyasint,omitzero" level:"5"`
 
+	History History `cbor:"70,keyasint,omitzero" level:"5"`
+
 	// Domains are host names that the directory gives to no other stack while they are here. Some of the stack's may be missing.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
 
@@ -60,7 +62,7 @@ type State struct {
 	// Without it, whatever is there is stale.
 	DurableCache bool `cbor:"51,keyasint,omitempty" level:"5"`
 
-	// The index of each volume's last write, to notice a volume that is older.
+	// The index of each volume's last write, point or rewind, to notice a volume that is older.
 	DataWritten  uint64 `cbor:"13,keyasint,omitempty"`
 	DBWritten    uint64 `cbor:"14,keyasint,omitempty"`
 	CacheWritten uint64 `cbor:"52,keyasint,omitempty" level:"5"`
@@ -137,7 +139,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	if r.Epoch == s.Epoch {
 		s.Seq = r.Seq
 	}
-	if r.Kind != KindWrite {
+	if r.revises() {
 		s.Revision = index
 	}
 	s.Watch = cmp.Or(r.Watch, s.Watch)
@@ -158,15 +160,21 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.Open, s.Sealed, s.Used, s.Unwell = false, r.Seal.Sealed, r.Seal.Used, r.Seal.Unwell
 		s.WakeUnix = r.Seal.WakeUnix
 		s.Destroyed = r.Seal.Destroyed
-	case KindRelease:
-		s.Releases = appendKeeping(s.Releases, r.Release, KeptReleases)
-		s.Failure = ""
 	case KindCache:
 		s.DurableCache = r.DurableCache
 	case KindDomains:
 		s.Domains = r.Domains
 	case KindFire:
 		s.noteFired(r.DueUnix)
+	}
+	if r.Releases() {
+		s.keepReleases(append(s.AllReleases(), r.Release))
+		s.Failure = ""
+	}
+	if r.Rewinds() {
+		s.rewind(index, r.Rewind)
+	} else if r.History != nil {
+		s.editHistory(index, *r.History)
 	}
 	return Accepted
 }
@@ -192,7 +200,7 @@ func (s *State) judge(r Record) Verdict {
 		return Gap
 	case r.Kind == KindWrite && sealed && !failpoint.Removed(failpoint.Spend):
 		return Refused // the part's image would no longer match its files
-	case r.Kind == KindRelease && r.Release.Version != current.Version+1:
+	case r.Releases() && r.Release.Version != current.Version+1, r.Rewinds() && !s.mayRewind(r):
 		return Refused
 	}
 	return Accepted

@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
 )
 
 // errUndecided must not be taken for a failure that changed nothing.
@@ -61,6 +62,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	if err := cmp.Or(service.CheckPort(next), v.AcceptsRelease(next)); err != nil {
 		return app.Release{}, err
 	}
+	markBefore(ctx, v, app.BeforeDeploy, opts.Out)
 	next.Version, next.Created, next.Untried = current.Version+1, time.Now().UTC(), opts.NoStart
 	if opts.NoStart || next.Static != "" {
 		return next, deferRelease(ctx, v, current, next, opts)
@@ -173,14 +175,18 @@ func commitRelease(ctx context.Context, v stack.Visit, release app.Release, opts
 func learnFate(ctx context.Context, v stack.Visit, release app.Release, cause error) error {
 	state, final := v.Conclude(ctx, cause)
 	switch {
-	case slices.ContainsFunc(state.Releases, func(r app.Release) bool {
-		return r.Version == release.Version && r.Created.Unix() == release.Created.Unix() && r.Bundle == release.Bundle && r.Note == release.Note
-	}):
+	case hasRelease(state, release):
 		return nil
 	case final:
 		return stack.Unavailable(fmt.Errorf("record the release: %w", cause))
 	}
 	return fmt.Errorf("%w: %w", cause, errUndecided)
+}
+
+func hasRelease(state ledger.State, release app.Release) bool {
+	return slices.ContainsFunc(state.Releases, func(r app.Release) bool {
+		return r.Version == release.Version && r.Created.Unix() == release.Created.Unix() && r.Bundle == release.Bundle && r.Note == release.Note
+	})
 }
 
 // Releases returns the releases that are kept, oldest first.

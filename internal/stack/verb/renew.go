@@ -33,7 +33,7 @@ func Renew(ctx context.Context, m *stack.Manager, id app.ID, evict bool) error {
 			return fmt.Errorf("stop: %w", err)
 		}
 	}
-	v, err := withInstance(ctx, m, id, func(instance stack.Instance) error { return instance.Ensure(ctx, app.Web) })
+	v, err := withInstance(ctx, m, id, stack.ToRenew, func(instance stack.Instance) error { return instance.Ensure(ctx, app.Web) })
 	if err != nil {
 		return fmt.Errorf("boot: %w", err)
 	}
@@ -51,8 +51,8 @@ func holdsProcess(state ledger.State) bool {
 }
 
 // withInstance takes the stack, calls use, and returns the visit, which it has left.
-func withInstance(ctx context.Context, m *stack.Manager, id app.ID, use func(stack.Instance) error) (stack.Visit, error) {
-	v, err := m.Visit(ctx, id, stack.ToRenew)
+func withInstance(ctx context.Context, m *stack.Manager, id app.ID, purpose stack.Purpose, use func(stack.Instance) error) (stack.Visit, error) {
+	v, err := m.Visit(ctx, id, purpose)
 	if err != nil {
 		return v, err
 	}
@@ -65,7 +65,7 @@ func withInstance(ctx context.Context, m *stack.Manager, id app.ID, use func(sta
 }
 
 func leaveImages(ctx context.Context, m *stack.Manager, id app.ID) (stack.Visit, error) {
-	return withInstance(ctx, m, id, func(instance stack.Instance) error { return stack.LeaveImages(ctx, instance) })
+	return withInstance(ctx, m, id, stack.ToRenew, func(instance stack.Instance) error { return stack.LeaveImages(ctx, instance) })
 }
 
 func stopParts(ctx context.Context, m *stack.Manager, id app.ID, evict bool) error {

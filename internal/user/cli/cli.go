@@ -39,6 +39,9 @@ type verbs struct {
 	Psql    psqlVerb    `cmd:"" group:"Data" help:"Run psql on an app's database."`
 	Redis   redisVerb   `cmd:"" group:"Data" help:"Run redis-cli on an app's cache."`
 	Tunnel  tunnelVerb  `cmd:"" group:"Data" help:"Offer an app's database or cache on a local port, for other tools."`
+	History historyVerb `cmd:"" group:"Data" help:"List the points that an app can be rewound to, without waking it."`
+	Mark    markVerb    `cmd:"" group:"Data" help:"Make a point with a label, without waking the app."`
+	Rewind  rewindVerb  `cmd:"" group:"Data" help:"Take an app's database, /data, code and variables back to a point."`
 	Backup  backupVerb  `cmd:"" group:"Data" help:"Save an app's database and /data to a new folder."`
 	Restore restoreVerb `cmd:"" group:"Data" help:"Replace an app's data from a backup, or from any pg_dump file."`
 	Recover recoverVerb `cmd:"" group:"Data" help:"Bring an app that has lost its quorum for good back from its last copy."`

@@ -39,6 +39,7 @@ type Change struct {
 	CPUs        *float64        `json:"cpus,omitempty"`
 	Processes   *int            `json:"processes,omitempty"`
 	HealthPath  *string         `json:"health_path,omitempty"`
+	History     *time.Duration  `json:"history_ns,omitempty"` // or app.NoHistory
 	Overlap     *bool           `json:"overlap,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
 	// Persist and Scratch name writable folders by their paths in the sandbox. The release's files must have a folder at each.
@@ -102,6 +103,8 @@ func (c Change) Check() error {
 		return fmt.Errorf("the release's commands and settings take %d KiB and the limit is %d: move long ones into a script", c.textBytes()>>10, MaxTextBytes>>10)
 	case c.Idle != nil && *c.Idle <= 0:
 		return fmt.Errorf("bad idle time %v: use a time above zero, such as 5m", *c.Idle)
+	case c.History != nil && *c.History < time.Minute && *c.History != app.NoHistory:
+		return fmt.Errorf("bad history %v: use a minute or more, such as 7d, or none", *c.History)
 	case c.MemoryBytes != nil && *c.MemoryBytes < minMemoryBytes:
 		return fmt.Errorf("the memory limit is too small: use %dM or more", minMemoryBytes>>20)
 	case c.DiskBytes != nil && *c.DiskBytes < minDiskBytes:
@@ -230,7 +233,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		CPUs:        given(c.CPUs, r.Limits.CPUs),
 		Processes:   given(c.Processes, r.Limits.Processes),
 	}
-	r.Overlap = given(c.Overlap, r.Overlap)
+	r.Overlap, r.History = given(c.Overlap, r.Overlap), given(c.History, r.History)
 	if r.Redis = given(c.Redis, r.Redis); r.Redis == app.RedisAuto {
 		r.Redis = ""
 	}

@@ -50,6 +50,9 @@ type End struct {
 	Dump app.Dump `cbor:"8,keyasint,omitempty"`
 	// Bundle is what a build has made.
 	Bundle string `cbor:"9,keyasint,omitempty"`
+	// Undo is the point from just before a rewind, and BootFailure why the app does not run after it.
+	Undo        uint64 `cbor:"70,keyasint,omitempty"`
+	BootFailure string `cbor:"71,keyasint,omitempty"`
 }
 
 // maxEventBytes bounds the output in one Event.

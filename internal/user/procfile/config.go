@@ -8,6 +8,8 @@ import (
 
 	"github.com/docker/go-units"
 	"github.com/pelletier/go-toml/v2"
+
+	"tidewell/internal/app"
 )
 
 // Config is tidewell.toml, and with its other tags the same settings as flags of
@@ -16,6 +18,7 @@ type Config struct {
 	Idle       *Duration         `toml:"idle" placeholder:"5m" help:"Sleep after this long without work."`
 	Memory     *Size             `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
 	Disk       *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
+	History    *Retention        `toml:"history" placeholder:"7d" help:"Keep points to rewind to for this long; 'none' drops them all."`
 	CPUs       *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
 	Processes  *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
 	Redis      *string           `toml:"redis" placeholder:"MODE" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
@@ -43,7 +46,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, cpus, processes, redis, health_path, overlap, cron, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, history, cpus, processes, redis, health_path, overlap, cron, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
@@ -70,8 +73,20 @@ type Duration struct{ time.Duration }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration <= 0 {
+	if d.Duration, err = app.ParseDuration(string(text)); err != nil || d.Duration <= 0 {
 		return fmt.Errorf("bad time %q: use a number above zero and a unit, such as 30s, 5m or 24h", text)
 	}
 	return nil
+}
+
+// Retention is a Duration, or none.
+type Retention Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Retention) UnmarshalText(text []byte) error {
+	if string(text) == "none" {
+		r.Duration = app.NoHistory
+		return nil
+	}
+	return (*Duration)(r).UnmarshalText(text)
 }

@@ -1,0 +1,131 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/volume"
+	"tidewell/internal/wait"
+)
+
+const (
+	// pointAfter is how long a write waits for a point, and roomLook how often the history's room is checked meanwhile.
+	pointAfter, roomLook = time.Minute, 2 * time.Second
+)
+
+// Why no point is made.
+var (
+	ErrNoHistory     = errors.New("the app keeps no history: deploy it with --history 7d")
+	ErrNoHistoryRoom = errors.New("a node of the app is too short of disk to keep history")
+)
+
+// watchedLog has a point follow each write.
+type watchedLog struct {
+	volume.Log
+	epoch *Epoch
+}
+
+func (l watchedLog) Append(batch []byte) <-chan error {
+	done := l.Log.Append(batch)
+	if e := l.epoch; !e.pointIsDue.Load() && !e.pointIsDue.Swap(true) {
+		go e.followWrites()
+	}
+	return done
+}
+
+// followWrites needs no outcome: the next write or the seal tries again.
+func (e *Epoch) followWrites() {
+	for range pointAfter / roomLook {
+		if !wait.For(e.ctx, roomLook) {
+			return
+		}
+		if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
+			e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
+		}
+	}
+	if e.pointIsDue.Store(false); !e.isRewinding() {
+		_, _ = e.addPoint(app.AfterWrites, "")
+	}
+}
+
+// Mark makes a point with all that was written before the call.
+func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (ledger.Point, error) {
+	if err := e.flushVolume(ctx, app.Web); err != nil { // the database has synced all that it has confirmed
+		return ledger.Point{}, err
+	}
+	return e.addPoint(cause, label)
+}
+
+func (e *Epoch) addPoint(cause app.Cause, label string) (ledger.Point, error) {
+	edit, err := e.planEdit(cause, label)
+	if err != nil {
+		return ledger.Point{}, err
+	}
+	if cause == app.BeforeRewind {
+		edit.Forget = nil // one of them may be where it goes
+	}
+	var committed <-chan error
+	propose := func() {
+		edit.Add.UnixMS = time.Now().UnixMilli()
+		committed = e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
+	}
+	if files := e.mounts[app.Web].get(); files != nil {
+		files.Cut(propose) // so that no row in the point speaks of a file that is not
+	} else {
+		propose()
+	}
+	failpoint.Hit("point.proposed")
+	if err := <-committed; err != nil {
+		return ledger.Point{}, err
+	}
+	return e.State().History.Made(edit.Add)
+}
+
+// planEdit returns how the history is to change now, or nil. With a cause that includes a new point, unless the error says why not.
+func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal error) {
+	if err := e.tenure.Level().Require(format.Five, "history"); err != nil {
+		return nil, err
+	}
+	var edit ledger.Edit
+	state, now := e.State(), time.Now()
+	release, deployed := state.Release()
+	points, room := state.History.Points, e.node.HistoryRoom(state)
+	excess := len(points)
+	switch {
+	case !deployed || release.KeepsHistoryFor() == app.NoHistory:
+		refusal = ErrNoHistory
+	case room == 0:
+		refusal = ErrNoHistoryRoom
+	default:
+		var err error
+		if excess, edit.Bytes, err = e.tenure.Machine().Fit(state.History, room); err != nil {
+			return nil, err
+		}
+		if cause != "" {
+			edit.Add = ledger.Point{UnixMS: now.UnixMilli(), Cause: cause, Label: label}
+		}
+	}
+	if excess == 0 && edit.Add.Cause == "" && !state.HistoryNeedsEdit(now, room) {
+		return nil, refusal
+	}
+	for _, p := range points[:excess] {
+		edit.Forget = append(edit.Forget, p.ID)
+	}
+	edit.Forget = append(edit.Forget, ledger.Outlived(points[excess:], now, release.KeepsHistoryFor())...)
+	return &edit, refusal
+}
+
+// editAtSeal rides on the seal's record. A sleep does without a point that cannot be made.
+func (e *Epoch) editAtSeal() *ledger.Edit {
+	var cause app.Cause
+	if e.State().DiffersFromNewestPoint() {
+		cause = app.AtSleep
+	}
+	edit, _ := e.planEdit(cause, "")
+	return edit
+}

@@ -1,0 +1,77 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/stack/ledger"
+)
+
+// ErrChangedMeanwhile calls a rewind off.
+var ErrChangedMeanwhile = errors.New("another deploy or rewind came first, so nothing was rewound")
+
+// Rewind is a sleep that saves no image, and whose seal takes the volumes back to a point.
+type Rewind struct {
+	To      uint64
+	Release app.Release // the next
+}
+
+// PlanRewind makes every sleep a rewind, until withdraw succeeds. That fails while a Save has taken it up.
+func (e *Epoch) PlanRewind(plan Rewind) (withdraw func() bool, _ error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.rewind != nil {
+		return nil, ErrChangedMeanwhile
+	}
+	e.rewind = &plan
+	return func() bool {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if e.rewind == &plan && !e.rewindTaken {
+			e.rewind = nil
+		}
+		return e.rewind != &plan
+	}, nil
+}
+
+func (e *Epoch) isRewinding() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.rewind != nil
+}
+
+func (e *Epoch) takeRewind() *Rewind {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.rewindTaken = e.rewind != nil
+	return e.rewind
+}
+
+// saveForRewind keeps the present as a point. The parts stay frozen, so none ever reads the volumes of the past.
+func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewind) error {
+	if instance != nil {
+		if err := e.freeze(ctx, instance); err != nil {
+			return err
+		}
+	}
+	if current, _ := e.State().Release(); current.Version+1 != plan.Release.Version {
+		return ErrChangedMeanwhile
+	}
+	if _, err := e.addPoint(app.BeforeRewind, ""); err != nil {
+		return fmt.Errorf("keep the present as a point: %w", err)
+	}
+	failpoint.Hit("rewind.marked")
+	_, err := e.State().History.Find(app.Moment{ID: plan.To})
+	return err
+}
+
+func (r Rewind) record(used []app.Part) ledger.Record {
+	return ledger.Record{
+		Kind: ledger.KindSeal, Seal: ledger.Seal{Used: used}, Release: r.Release,
+		Rewind: ledger.Rewind{To: r.To, UnixMS: time.Now().UnixMilli()},
+	}
+}

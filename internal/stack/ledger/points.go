@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/store/volume"
+)
+
+// followHistory has the volumes keep the points that next names, or go back if the record rewinds.
+// It opens none that has nothing to do.
+func (m *Machine) followHistory(index uint64, record Record, next *State) error {
+	before, target := m.State().History, next.History.newest()
+	for _, part := range PointParts {
+		keep, rewinds := next.History.volumePoints(part), record.Rewinds() && *next.written(part) == index
+		if !rewinds && slices.Equal(keep, before.volumePoints(part)) {
+			continue
+		}
+		store, err := m.Volume(part)
+		if err != nil {
+			return err
+		}
+		if rewinds {
+			err = store.Rewind(index, *target.Volume(part))
+		} else {
+			err = store.Retain(index, keep)
+		}
+		if err != nil {
+			return volumeError("keep the points of", part, err)
+		}
+		*next.VolumeBytes(part) = store.UsedBytes()
+		failpoint.Hit("point.applied." + string(part))
+	}
+	if record.Kind == KindPoint && record.History.Add.Cause == "" { // its only purpose is room
+		m.holdsDeleted.Store(true)
+	}
+	return nil
+}
+
+func (m *Machine) eachVolumeWithPoints(h History, do func(app.Part, *volume.Store) error) error {
+	for _, part := range PointParts {
+		if len(h.volumePoints(part)) == 0 {
+			continue
+		}
+		store, err := m.Volume(part)
+		if err == nil {
+			err = do(part, store)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Fit returns how many of the oldest points must go for the rest to fit in a room, and what those take.
+// It leaves an eighth free then, so that the next call is cheap.
+func (m *Machine) Fit(h History, roomBytes int64) (excess int, bytes int64, err error) {
+	err = m.eachVolumeWithPoints(h, func(_ app.Part, store *volume.Store) error {
+		bytes += store.HistoryBytes()
+		return nil
+	})
+	if err != nil || bytes <= roomBytes {
+		return 0, bytes, err
+	}
+	fromEach := make([]int64, len(h.Points)+1)
+	err = m.eachVolumeWithPoints(h, func(part app.Part, store *volume.Store) error {
+		var newestFirst []uint64
+		for _, p := range slices.Backward(h.Points) {
+			newestFirst = append(newestFirst, *p.Volume(part))
+		}
+		sums, err := store.SumPoints(newestFirst)
+		for i, sum := range sums {
+			fromEach[len(h.Points)-1-i] += sum
+		}
+		return err
+	})
+	excess = slices.IndexFunc(fromEach, func(bytes int64) bool { return bytes <= roomBytes-roomBytes/8 })
+	return excess, fromEach[excess], err
+}
+
+// keptPoints leaves out those that a volume has dropped, as one that is ahead of the state may have.
+func (m *Machine) keptPoints(h History) []Point {
+	points := slices.Clone(h.Points)
+	_ = m.eachVolumeWithPoints(h, func(part app.Part, store *volume.Store) error { // a failure comes again at its first use
+		kept, err := store.Points()
+		if err == nil {
+			points = slices.DeleteFunc(points, func(p Point) bool { return *p.Volume(part) != 0 && !slices.Contains(kept, *p.Volume(part)) })
+		}
+		return err
+	})
+	return points
+}

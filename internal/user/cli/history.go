@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/docker/go-units"
+
+	"tidewell/internal/user/client"
+)
+
+// pointTime is exact, so that a listed time names its own point.
+const pointTime = "2006-01-02T15:04:05.000Z07:00"
+
+type historyVerb struct {
+	App    appArg   `embed:""`
+	Format jsonFlag `embed:""`
+}
+
+func (v *historyVerb) Run(ctx context.Context, api *client.Client) error {
+	history, err := api.History(ctx, v.App.Name)
+	if err != nil {
+		return err
+	}
+	err = printList(v.Format, history.Points, []string{"POINT", "TIME", "RELEASE", "CAUSE", "LABEL"}, func(p client.Point) []string {
+		return []string{fmt.Sprint(p.ID), p.Time.Format(pointTime), fmt.Sprint("v", p.Version), string(p.Cause), p.Label}
+	})
+	switch {
+	case v.Format.JSON:
+	case history.KeptFor == 0:
+		fmt.Fprintln(os.Stderr, "History is off: deploy with --history 7d to keep it.")
+	default:
+		fmt.Fprintf(os.Stderr, "Points are kept for %s, and take %s of their %s.\n",
+			units.HumanDuration(history.KeptFor), units.BytesSize(float64(history.UsedBytes)), units.BytesSize(float64(history.RoomBytes)))
+	}
+	return err
+}

@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"tidewell/internal/user/client"
+)
+
+type markVerb struct {
+	App   appArg `embed:""`
+	Label string `arg:"" help:"A name to rewind to, such as before-import."`
+}
+
+func (v *markVerb) Run(ctx context.Context, api *client.Client) error {
+	point, err := api.Mark(ctx, v.App.Name, v.Label)
+	if err == nil {
+		fmt.Printf("%s is marked %q, as point %d\n", v.App.Name, point.Label, point.ID)
+	}
+	return err
+}

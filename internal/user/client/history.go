@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"tidewell/internal/app"
+)
+
+// Point is an app's database, files and release at one instant.
+type Point struct {
+	ID      uint64    `json:"id"`
+	Time    time.Time `json:"time"`
+	Cause   app.Cause `json:"cause"`
+	Label   string    `json:"label,omitempty"`
+	Version int       `json:"version"`
+}
+
+// History is the points that an app can be rewound to, oldest first.
+type History struct {
+	Points []Point `json:"points"`
+	// KeptFor is zero if the app keeps none.
+	KeptFor time.Duration `json:"kept_for_ns"`
+	// UsedBytes is about what they take beyond the present, on each replica.
+	UsedBytes int64 `json:"used_bytes"`
+	RoomBytes int64 `json:"room_bytes"`
+}
+
+// History wakes nothing.
+func (c *Client) History(ctx context.Context, name string) (History, error) {
+	return call[History](ctx, c, http.MethodGet, appPath(name, "/points"), nil)
+}
+
+// Mark makes a point with all that the app has confirmed so far. It wakes nothing.
+func (c *Client) Mark(ctx context.Context, name, label string) (Point, error) {
+	return call[Point](ctx, c, http.MethodPost, appPath(name, "/points?label="+url.QueryEscape(label)), nil)
+}
+
+// RewindPreview is what a rewind would do now.
+type RewindPreview struct {
+	Point Point `json:"point"`
+	// Variables names those that would change.
+	Variables []string `json:"variables,omitempty"`
+	// QueuedJobs counts BullMQ's and Sidekiq's, unless Uncounted says why not.
+	QueuedJobs int64  `json:"queued_jobs"`
+	Uncounted  string `json:"uncounted,omitempty"`
+}
+
+// PreviewRewind finds a point as app.ParseMoment reads it. It wakes the cache.
+func (c *Client) PreviewRewind(ctx context.Context, name, moment string) (RewindPreview, error) {
+	return call[RewindPreview](ctx, c, http.MethodGet, appPath(name, "/rewind?to="+url.QueryEscape(moment)), nil)
+}
+
+// Rewind asks to take an app back to the point with that ID.
+type Rewind struct {
+	To      uint64 `json:"to"`
+	KeepEnv bool   `json:"keep_env,omitempty"`
+}
+
+// Rewind returns once the app has booted on the point's data, or has failed to: see End.BootFailure.
+func (c *Client) Rewind(ctx context.Context, name string, rewind Rewind, out io.Writer) (End, error) {
+	return c.watch(ctx, http.MethodPost, appPath(name, "/rewind"), rewind, out)
+}
