@@ -124,6 +124,11 @@ func TestDurableCachesKeepEveryKeyUnderFaults(t *testing.T) {
 	requirePromises(t, "--durable-redis --nodes 4 --chores-every 0", "kill,pause,partition,wipe,power-loss,power-loss-all", check.CacheDurable)
 }
 
+func TestPointsAndRewindsHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--rewind-every 500ms --nodes 3 --chores-every 0", "kill,partition,power-loss,power-loss-all", check.Points)
+}
+
 // judged are the timed promises that are more than a deadline. The rest are left to the
 // measured runs, because tests share their machine.
 var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts}

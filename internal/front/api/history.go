@@ -56,6 +56,7 @@ func (a *API) previewRewind(w http.ResponseWriter, call stackCall) error {
 	preview := client.RewindPreview{Point: describePoint(point)}
 	current, _ := state.Release()
 	earlier, _ := state.FindRelease(point.Version)
+	preview.MayBeFinal = !ledger.Fits(state.DataBytes+state.DBBytes, a.Stacks.HistoryRoom(call.id, state))
 	preview.Variables = changedNames(current.Env, earlier.Env)
 	preview.QueuedJobs, err = verb.CountJobs(call.Context(), a.Stacks, call.id, state)
 	if _, moved := errors.AsType[*stack.Elsewhere](err); moved {

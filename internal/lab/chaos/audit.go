@@ -2,11 +2,9 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
@@ -58,13 +56,7 @@ func (d *driver) audit(ctx context.Context, s *stack) error {
 	d.send(first, d.newCall(s, first, witness.CacheRead))
 	for try := 0; ; try++ {
 		via, audit := d.nodes[try%len(d.nodes)], history.Audit{Stack: s.name}
-		response, body, err := d.post(ctx, via, d.host(s.name), witness.AuditPath, nil)
-		if err == nil && response.StatusCode != http.StatusOK {
-			err = fmt.Errorf("%s: %.200s", response.Status, body)
-		}
-		if err == nil {
-			err = json.Unmarshal(body, &audit.Contents)
-		}
+		err := d.fetch(ctx, via, s.name, witness.AuditPath, nil, &audit.Contents)
 		if err == nil {
 			d.record.Add(history.Entry{Audit: &audit})
 			d.copyLog(ctx, via, s)

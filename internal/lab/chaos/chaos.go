@@ -45,6 +45,8 @@ type Options struct {
 	HeapMB      int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
 	DBMB        int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
 	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
+	// RewindEvery is off so that a seed's load stays what it was. Turn it on to check points: see journal/design/points.md.
+	RewindEvery time.Duration `help:"About how often to mark and rewind one more app, which is written to meanwhile. 0: never."`
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 }
@@ -74,16 +76,17 @@ type Load interface {
 
 // driver is all the clients of one run.
 type driver struct {
-	opts   Options
-	nodes  []*entrance
-	domain string
-	stacks []*stack
-	busy   []*stack // all but the resting ones, which get no sessions, sleeps, deploys or schedules
-	names  []string // of the stacks
-	code   *client.Code
-	record *history.Writer
-	web    *http.Client
-	lastID atomic.Int64
+	opts     Options
+	nodes    []*entrance
+	domain   string
+	stacks   []*stack
+	busy     []*stack // all but the resting ones, which get no sessions, sleeps, deploys or schedules
+	names    []string // of the stacks
+	code     *client.Code
+	rewinder *rewinder // may be nil
+	record   *history.Writer
+	web      *http.Client
+	lastID   atomic.Int64
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
 	// missedFills counts the fills since the last that was answered.
@@ -181,6 +184,12 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			return d.deploy(ctx, d.nodes[0], s, change)
 		})
 	}
+	if opts.RewindEvery > 0 {
+		deploys.Go(func() (err error) {
+			d.rewinder, err = d.newRewinder(ctx)
+			return err
+		})
+	}
 	d.busy, header.Stacks = d.stacks[:opts.Stacks], d.names
 	record.Add(history.Entry{Header: &header})
 	return d, deploys.Wait()
@@ -250,6 +259,9 @@ func (d *driver) drive(ctx context.Context) {
 		start(func(random *rand.Rand) { d.orderBackups(ctx, random) })
 		start(func(random *rand.Rand) { d.orderCommands(ctx, random) })
 		start(func(random *rand.Rand) { d.passNames(ctx, random) })
+	}
+	if d.rewinder != nil {
+		start(func(random *rand.Rand) { d.rewinder.run(ctx, random) })
 	}
 	clients.Wait()
 }

@@ -193,16 +193,12 @@ func (l *lifeCycleRun) useDatabase(entry caller) bool {
 	var rows []int
 	if !l.request(entry, app.DB, func(p *part) error {
 		if item != 0 {
-			if err := <-p.mount.log.Append(rowBatch(len(p.rows), item)); err != nil {
-				p.instance.Kill() // PostgreSQL panics
-				return errors.Join(errors.New("sync failed"), err)
+			if err := p.addRow(item); err != nil {
+				return err
 			}
 		}
 		p.instance.mu.Lock()
 		defer p.instance.mu.Unlock()
-		if item != 0 {
-			p.rows = append(p.rows, item)
-		}
 		rows = p.rows
 		return nil
 	}) {
@@ -213,6 +209,15 @@ func (l *lifeCycleRun) useDatabase(entry caller) bool {
 		l.acknowledged(floor, len(rows)-1, item)
 	}
 	return item != 0
+}
+
+func (p *part) addRow(item int) error {
+	if err := <-p.mount.log.Append(rowBatch(len(p.rows), item)); err != nil {
+		p.instance.Kill() // PostgreSQL panics
+		return errors.Join(errors.New("sync failed"), err)
+	}
+	p.instance.locked(func() { p.rows = append(p.rows, item) })
+	return nil
 }
 
 func (l *lifeCycleRun) useCache(entry caller) {

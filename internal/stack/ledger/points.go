@@ -23,14 +23,15 @@ func (m *Machine) followHistory(index uint64, record Record, next *State) error 
 		}
 		if rewinds {
 			err = store.Rewind(index, *target.Volume(part))
+			failpoint.Hit("rewind.applied." + string(part))
 		} else {
 			err = store.Retain(index, keep)
+			failpoint.Hit("point.applied." + string(part))
 		}
 		if err != nil {
 			return volumeError("keep the points of", part, err)
 		}
 		*next.VolumeBytes(part) = store.UsedBytes()
-		failpoint.Hit("point.applied." + string(part))
 	}
 	if record.Kind == KindPoint && record.History.Add.Cause == "" { // its only purpose is room
 		m.holdsDeleted.Store(true)
@@ -54,8 +55,10 @@ func (m *Machine) eachVolumeWithPoints(h History, do func(app.Part, *volume.Stor
 	return nil
 }
 
+// Fits reports whether points of that size are sure to stay. An eighth is left free, so that they are seldom counted.
+func Fits(bytes, roomBytes int64) bool { return bytes <= roomBytes-roomBytes/8 }
+
 // Fit returns how many of the oldest points must go for the rest to fit in a room, and what those take.
-// It leaves an eighth free then, so that the next call is cheap.
 func (m *Machine) Fit(h History, roomBytes int64) (excess int, bytes int64, err error) {
 	err = m.eachVolumeWithPoints(h, func(_ app.Part, store *volume.Store) error {
 		bytes += store.HistoryBytes()
@@ -76,7 +79,7 @@ func (m *Machine) Fit(h History, roomBytes int64) (excess int, bytes int64, err 
 		}
 		return err
 	})
-	excess = slices.IndexFunc(fromEach, func(bytes int64) bool { return bytes <= roomBytes-roomBytes/8 })
+	excess = slices.IndexFunc(fromEach, func(bytes int64) bool { return Fits(bytes, roomBytes) })
 	return excess, fromEach[excess], err
 }
 

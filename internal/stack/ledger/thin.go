@@ -10,6 +10,7 @@ const (
 	agePerGap = 5
 	// These bound the State, which every wake reads.
 	mostPoints, mostReleasesInPoints = 200, 30
+	sparedLabels                     = 15
 )
 
 // Outlived lists the points that go at this time. A point's age counts from the next one,
@@ -27,11 +28,21 @@ func Outlived(points []Point, now time.Time, keepFor time.Duration) (ids []uint6
 			kept = append(kept, p)
 		}
 	}
-	// Past the bounds, the oldest go first, and those with labels last. The two newest undo what was just done.
-	slices.Reverse(kept)
-	slices.SortStableFunc(kept[min(2, len(kept)):], func(a, b Point) int { return min(len(b.Label), 1) - min(len(a.Label), 1) })
+	return append(ids, beyondBounds(kept)...)
+}
+
+// beyondBounds leaves room for one more point. The oldest go first, but the latest labels stay.
+func beyondBounds(points []Point) (ids []uint64) {
+	var spared, others []Point
+	for _, p := range slices.Backward(points) {
+		if p.Label != "" && len(spared) < sparedLabels {
+			spared = append(spared, p)
+		} else {
+			others = append(others, p)
+		}
+	}
 	count, versions := 0, map[int]bool{}
-	for _, p := range kept {
+	for _, p := range append(spared, others...) {
 		if count+1 < mostPoints && (versions[p.Version] || len(versions)+1 < mostReleasesInPoints) {
 			count, versions[p.Version] = count+1, true
 		} else {

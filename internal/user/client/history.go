@@ -44,6 +44,8 @@ type RewindPreview struct {
 	Point Point `json:"point"`
 	// Variables names those that would change.
 	Variables []string `json:"variables,omitempty"`
+	// MayBeFinal says that the history may have no room for what the rewind abandons.
+	MayBeFinal bool `json:"may_be_final,omitempty"`
 	// QueuedJobs counts BullMQ's and Sidekiq's, unless Uncounted says why not.
 	QueuedJobs int64  `json:"queued_jobs"`
 	Uncounted  string `json:"uncounted,omitempty"`

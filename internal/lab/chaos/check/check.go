@@ -32,6 +32,7 @@ const (
 	ScheduleOnce = "schedule-once"
 	Backups      = "backups"
 	Names        = "names"
+	Points       = "points"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -68,6 +69,7 @@ var promises = []struct {
 	{ScheduleOnce, false, checkScheduleOnce},
 	{Backups, false, checkBackups},
 	{Names, false, checkNames},
+	{Points, false, checkPoints},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},

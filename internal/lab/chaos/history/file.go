@@ -60,6 +60,7 @@ type Run struct {
 	Header
 	Calls    []*Call
 	Orders   []*Order
+	Steps    []*Step
 	Faults   []*Fault
 	Arrivals []*Arrivals
 	Audits   map[string]*Audit
@@ -117,6 +118,8 @@ func (r *Run) add(e Entry) {
 		r.Calls = append(r.Calls, e.Call)
 	case e.Order != nil:
 		r.Orders = append(r.Orders, e.Order)
+	case e.Step != nil:
+		r.Steps = append(r.Steps, e.Step)
 	case e.Fault != nil:
 		r.Faults = append(r.Faults, e.Fault)
 	case e.Arrivals != nil:

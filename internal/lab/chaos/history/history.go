@@ -21,6 +21,7 @@ type Entry struct {
 	Fault    *Fault    `json:"fault,omitempty"`
 	Arrivals *Arrivals `json:"arrivals,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
+	Step     *Step     `json:"step,omitempty"`
 	Placed   *Placed   `json:"placed,omitempty"`
 }
 

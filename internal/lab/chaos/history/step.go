@@ -1,0 +1,22 @@
+package history
+
+import "tidewell/internal/lab/chaos/witness"
+
+// Step is a write, mark, rewind or look of the app that is rewound. Its record is apart from
+// the others', since it breaks their promises on purpose. Only writes overlap other steps.
+type Step struct {
+	Span
+	Write witness.Request `json:"write,omitzero"`
+	// Made is the point of a mark, or the one that undoes a rewind, and To where a rewind goes.
+	Made  uint64 `json:"made,omitempty"`
+	To    uint64 `json:"to,omitempty"`
+	Seen  *Seen  `json:"seen,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// Seen is what a look has found.
+type Seen struct {
+	witness.Contents
+	Filling int64  `json:"filling"`
+	Boot    uint32 `json:"boot"`
+}

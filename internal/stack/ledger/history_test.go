@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
+)
+
+// diary is a state that gets points as an owner would add them.
+type diary struct {
+	State
+	now time.Time
+}
+
+func newDiary() *diary {
+	d := &diary{now: time.Unix(1e9, 0)}
+	d.Apply(1, Record{Kind: KindActivate})
+	d.deploy()
+	return d
+}
+
+func (d *diary) add(r Record) Verdict {
+	r.Epoch, r.Seq = d.Epoch, d.Seq+1
+	return d.Apply(d.Applied+1, r)
+}
+
+func (d *diary) next() app.Release {
+	current, _ := d.Release()
+	return app.Release{Version: current.Version + 1}
+}
+
+func (d *diary) deploy() { d.add(Record{Kind: KindRelease, Release: d.next()}) }
+
+func (d *diary) point(after time.Duration, cause app.Cause, label string) Point {
+	d.now = d.now.Add(after)
+	d.add(Record{Kind: KindPoint, History: &Edit{
+		Add: Point{UnixMS: d.now.UnixMilli(), Cause: cause, Label: label}, Forget: Outlived(d.History.Points, d.now, app.DefaultHistory),
+	}})
+	return d.History.newest()
+}
+
+func busyWeek() *diary {
+	d := newDiary()
+	for range 9 * 24 * 60 {
+		d.add(Record{Kind: KindWrite, Part: app.DB})
+		d.point(time.Minute, app.AfterWrites, "")
+	}
+	return d
+}
+
+func TestEveryAgeHasAPointWithinAFifthOfIt(t *testing.T) {
+	d := busyWeek()
+	require.Less(t, len(d.History.Points), 80)
+	for age := time.Minute; age <= app.DefaultHistory; age += time.Minute {
+		p, err := d.History.Find(app.Moment{Time: d.now.Add(-age)})
+		require.NoError(t, err)
+		require.LessOrEqual(t, d.now.Sub(p.Time()), age+age/agePerGap)
+	}
+}
+
+func TestAPointAgesOnlyOnceItIsThePast(t *testing.T) {
+	d := newDiary()
+	old := d.point(0, app.AtSleep, "")
+	d.point(365*24*time.Hour, app.AfterWrites, "")
+	d.point(app.DefaultHistory, app.AtSleep, "")
+	require.Contains(t, d.History.Points, old)
+	d.point(time.Minute, app.AtSleep, "")
+	require.NotContains(t, d.History.Points, old)
+}
+
+func TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease(t *testing.T) {
+	d := newDiary()
+	for range 300 {
+		d.deploy()
+		d.point(time.Second, app.Marked, "old")
+	}
+	marked := d.point(time.Second, app.Marked, "kept")
+	var unlabelled []Point
+	for range 300 {
+		d.deploy()
+		unlabelled = append(unlabelled, d.point(time.Second, app.BeforeDeploy, ""))
+	}
+	require.Subset(t, d.History.Points, append(unlabelled[290:], marked))
+	needs, err := NeedsOf(Hint{d.State}, nil)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(needs.Releases), mostReleasesInPoints)
+	for _, p := range d.History.Points {
+		require.True(t, slices.ContainsFunc(needs.Releases, func(r app.Release) bool { return r.Version == p.Version }))
+	}
+}
+
+func TestARewindNamesAPointThatIsKeptAndNoImage(t *testing.T) {
+	d := newDiary()
+	p := d.point(0, app.Marked, "here")
+	d.add(Record{Kind: KindCache, DurableCache: true})
+	rewind := Record{Kind: KindSeal, Release: d.next(), Rewind: Rewind{To: p.ID, UnixMS: p.UnixMS + 1}}
+	gone, withImage, stale := rewind, rewind, rewind
+	gone.Rewind.To++
+	stale.Release.Version--
+	withImage.Seal.Sealed.Parts = map[app.Part]image.SealedPart{app.Cache: {}}
+	for _, r := range []Record{gone, withImage, stale} {
+		require.Equal(t, Refused, d.add(r))
+	}
+	require.Equal(t, Accepted, d.add(rewind))
+	require.False(t, d.Open || d.DurableCache)
+	require.Equal(t, Point{ID: d.Applied, UnixMS: p.UnixMS + 1, Cause: app.AfterRewind, Version: 2}, d.History.newest())
+}
+
+func BenchmarkReadState(b *testing.B) {
+	for name, d := range map[string]*diary{"no points": newDiary(), "a busy week": busyWeek()} {
+		dir := b.TempDir()
+		require.NoError(b, writeState(dir, stateFile, d.State))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := readState(dir, stateFile)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(d.History.Points)), "points")
+		})
+	}
+}
