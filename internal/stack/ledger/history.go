@@ -16,15 +16,15 @@ var ErrNoPoint = errors.New("no such point")
 var PointParts = []app.Part{app.Web, app.DB}
 
 // Point is the database, the files and the release at one index of the log, which is its ID.
+// The tags are for an Edit; see Points for the rest.
 type Point struct {
-	ID      uint64    `cbor:"1,keyasint,omitempty" level:"5"`
-	UnixMS  int64     `cbor:"2,keyasint,omitempty" level:"5"`
-	Cause   app.Cause `cbor:"3,keyasint,omitempty" level:"5"`
-	Label   string    `cbor:"4,keyasint,omitempty" level:"5"`
-	Version int       `cbor:"5,keyasint,omitempty" level:"5"`
+	ID      uint64    `cbor:"-"`
+	UnixMS  int64     `cbor:"1,keyasint,omitempty" level:"5"`
+	Cause   app.Cause `cbor:"2,keyasint,omitempty" level:"5"`
+	Label   string    `cbor:"3,keyasint,omitempty" level:"5"`
+	Version int       `cbor:"-"`
 	// The volumes' own points. One that has not changed serves again, and 0 is an empty volume.
-	Data uint64 `cbor:"6,keyasint,omitempty" level:"5"`
-	DB   uint64 `cbor:"7,keyasint,omitempty" level:"5"`
+	Data, DB uint64 `cbor:"-"`
 }
 
 // Time is by the clock of the node that made the point.
@@ -40,7 +40,7 @@ func (p *Point) Volume(part app.Part) *uint64 {
 
 // History is the past that a stack can go back to.
 type History struct {
-	Points []Point `cbor:"1,keyasint,omitempty" level:"5"` // oldest first
+	Points Points `cbor:"1,keyasint,omitempty" level:"5"` // oldest first
 	// Releases are those that points name, and that the State has otherwise forgotten.
 	Releases []app.Release `cbor:"2,keyasint,omitempty" level:"5"`
 	// Bytes is about what the points took beyond the present, at the last Edit.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -109,6 +110,23 @@ func TestARewindNamesAPointThatIsKeptAndNoImage(t *testing.T) {
 	require.Equal(t, Accepted, d.add(rewind))
 	require.False(t, d.Open || d.DurableCache)
 	require.Equal(t, Point{ID: d.Applied, UnixMS: p.UnixMS + 1, Cause: app.AfterRewind, Version: 2}, d.History.newest())
+}
+
+func FuzzPointsAreReadAsTheyWereStored(f *testing.F) {
+	packed, _ := Points{{1, 2, app.Marked, "größe", 3, 4, 5}, {ID: 6, UnixMS: -1}}.MarshalBinary()
+	f.Add(packed)
+	f.Fuzz(func(t *testing.T, given []byte) {
+		var state State
+		if state.History.Points.UnmarshalBinary(given) != nil {
+			require.NotEqual(t, packed, given)
+			return
+		}
+		stored, err := encodeState(state)
+		require.NoError(t, err)
+		read, err := decodeState(bytes.NewReader(stored))
+		require.NoError(t, err)
+		require.True(t, slices.Equal(state.History.Points, read.History.Points))
+	})
 }
 
 func BenchmarkReadState(b *testing.B) {

@@ -1,4 +1,4 @@
-// Package verb has what an operator does to a stack: deploy, run, back up, move, renew and destroy.
+// Package verb has what an operator does to a stack: deploy, run, back up, mark, rewind, move, renew and destroy.
 //
 // Each is a plain procedure. It holds no state of the stack's life cycle, and gets in only by a stack.Visit.
 package verb

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/failpoint"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
@@ -41,7 +40,6 @@ func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to uint64, edit fu
 			break
 		}
 	}
-	failpoint.Hit("rewind.ended")
 	state := v.State()
 	switch {
 	case hasRelease(state, next):
