@@ -18,8 +18,8 @@ const (
 	historyLook                              = 10 * time.Minute
 )
 
-// Mark makes a point, and returns it once a quorum has it.
-func (v Visit) Mark(ctx context.Context, cause app.Cause, label string) (ledger.Point, error) {
+// Mark proposes a point.
+func (v Visit) Mark(ctx context.Context, cause app.Cause, label string) (epoch.PendingPoint, error) {
 	return v.user.Mark(ctx, cause, label)
 }
 

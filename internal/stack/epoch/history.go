@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -49,22 +48,25 @@ func (e *Epoch) followWrites() {
 		}
 	}
 	if e.pointIsDue.Store(false); !e.isRewinding() {
-		_, _ = e.addPoint(app.AfterWrites, "")
+		_, _ = e.proposePoint(app.AfterWrites, "")
 	}
 }
 
-// Mark makes a point with all that was written before the call.
-func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (ledger.Point, error) {
+// PendingPoint waits until a quorum has a point. Whatever is written after it was proposed commits after it, waited for or not.
+type PendingPoint func() (ledger.Point, error)
+
+// Mark proposes a point with all that was written before the call.
+func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (PendingPoint, error) {
 	if err := e.flushVolume(ctx, app.Web); err != nil { // the database has synced all that it has confirmed
-		return ledger.Point{}, err
+		return nil, err
 	}
-	return e.addPoint(cause, label)
+	return e.proposePoint(cause, label)
 }
 
-func (e *Epoch) addPoint(cause app.Cause, label string) (ledger.Point, error) {
+func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error) {
 	edit, err := e.planEdit(cause, label)
 	if err != nil {
-		return ledger.Point{}, err
+		return nil, err
 	}
 	if cause == app.BeforeRewind {
 		edit.Forget = nil // one of them may be where it goes
@@ -79,11 +81,12 @@ func (e *Epoch) addPoint(cause app.Cause, label string) (ledger.Point, error) {
 	} else {
 		propose()
 	}
-	failpoint.Hit("point.proposed")
-	if err := <-committed; err != nil {
-		return ledger.Point{}, err
-	}
-	return e.State().History.Made(edit.Add)
+	return func() (ledger.Point, error) {
+		if err := <-committed; err != nil {
+			return ledger.Point{}, err
+		}
+		return e.State().History.Made(edit.Add)
+	}, nil
 }
 
 // planEdit returns how the history is to change now, or nil. With a cause that includes a new point, unless the error says why not.

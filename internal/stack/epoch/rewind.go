@@ -61,11 +61,15 @@ func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewin
 	if current, _ := e.State().Release(); current.Version+1 != plan.Release.Version {
 		return ErrChangedMeanwhile
 	}
-	if _, err := e.addPoint(app.BeforeRewind, ""); err != nil {
+	await, err := e.proposePoint(app.BeforeRewind, "")
+	if err == nil {
+		_, err = await()
+	}
+	if err != nil {
 		return fmt.Errorf("keep the present as a point: %w", err)
 	}
 	failpoint.Hit("rewind.marked")
-	_, err := e.State().History.Find(app.Moment{ID: plan.To})
+	_, err = e.State().History.Find(app.Moment{ID: plan.To})
 	return err
 }
 

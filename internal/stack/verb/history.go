@@ -22,14 +22,18 @@ func Mark(ctx context.Context, m *stack.Manager, id app.ID, label string) (ledge
 	if _, deployed := v.State().Release(); !deployed {
 		return ledger.Point{}, stack.ErrNoRelease
 	}
-	point, err := v.Mark(ctx, app.Marked, label)
+	await, err := v.Mark(ctx, app.Marked, label)
+	if err != nil {
+		return ledger.Point{}, err
+	}
+	point, err := await()
 	if err != nil && v.Err() != nil {
 		err = stack.Unavailable(fmt.Errorf("the point may or may not have been made: %w", err))
 	}
 	return point, err
 }
 
-// markBefore makes the point that undoes a verb. The verb goes on without one, and meets any other error itself.
+// markBefore proposes the point that undoes a verb. The verb goes on without one, and meets any other error itself.
 func markBefore(ctx context.Context, v stack.Visit, cause app.Cause, out io.Writer) {
 	if _, err := v.Mark(ctx, cause, ""); errors.Is(err, epoch.ErrNoHistoryRoom) && out != nil {
 		fmt.Fprintf(out, "There will be no point to rewind to, since %v.\n", err)
