@@ -23,6 +23,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
+| Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
