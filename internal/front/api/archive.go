@@ -1,0 +1,171 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/token"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/archive"
+	"tidewell/internal/stack/verb"
+	"tidewell/internal/store/bucket"
+	"tidewell/internal/user/client"
+)
+
+// ReadRoster is archive.Options.Roster.
+func ReadRoster(ctx context.Context, dir *directory.Directory) (archive.Roster, error) {
+	tokens, err := token.Store{Directory: dir}.Export(ctx)
+	roster := archive.Roster{Apps: map[app.ID]bool{}, Domains: map[string]app.ID{}, Tokens: tokens}
+	return roster, cmp.Or(err,
+		dir.SurveyApps(ctx, nil, func(entry directory.App) { roster.Apps[entry.ID] = true }),
+		dir.Walk(ctx, route.DomainKey(""), func(entry directory.Entry) error {
+			roster.Domains[strings.TrimPrefix(entry.Key, route.DomainKey(""))] = app.ID(entry.Value)
+			return nil
+		}))
+}
+
+// openLineage finds the only one that has the app, or with no app the only other cluster's, unless the source names one.
+func (a *API) openLineage(ctx context.Context, source client.ArchiveSource) (archive.Lineage, error) {
+	store, err := a.OpenArchive(source.From)
+	if err != nil {
+		return archive.Lineage{}, badRequest(err)
+	} else if filepath.IsLocal(source.Lineage) {
+		return archive.Lineage{Bucket: store, Name: source.Lineage}, nil
+	}
+	own, ownErr := archive.OwnLineage(ctx, a.Cluster.Directory)
+	folders, err := store.List(ctx, "")
+	if err = cmp.Or(err, ownErr); err != nil {
+		return archive.Lineage{}, err
+	}
+	var names []string
+	for _, folder := range slices.DeleteFunc(folders, func(entry bucket.Entry) bool { return !entry.Written.IsZero() }) {
+		ids, err := archive.Lineage{Bucket: store, Name: folder.Name}.Stored(ctx)
+		if err != nil {
+			return archive.Lineage{}, err
+		} else if slices.ContainsFunc(ids, func(id app.ID) bool { return id.Name() == source.App || source.App == "" && folder.Name != own }) {
+			names = append(names, folder.Name)
+		}
+	}
+	switch len(names) {
+	case 0:
+		return archive.Lineage{}, failure(http.StatusNotFound, "the archive holds no %s", cmp.Or(source.App, "other cluster"))
+	case 1:
+		return archive.Lineage{Bucket: store, Name: names[0]}, nil
+	}
+	return archive.Lineage{}, failure(http.StatusConflict, "several clusters have written to the archive: give --lineage %s", strings.Join(names, " or "))
+}
+
+func (a *API) readRoster(r *http.Request) (source client.ArchiveSource, lineage archive.Lineage, roster archive.Roster, err error) {
+	if err := json.NewDecoder(r.Body).Decode(&source); err != nil {
+		return source, lineage, roster, badRequest(err)
+	}
+	if lineage, err = a.openLineage(r.Context(), source); err == nil {
+		roster, err = lineage.Roster(r.Context())
+	}
+	return source, lineage, roster, err
+}
+
+func (a *API) listArchive(w http.ResponseWriter, r *http.Request) error {
+	source, lineage, roster, err := a.readRoster(r)
+	listing := client.ArchiveListing{Lineage: lineage.Name}
+	if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) { // it must not take the apps with it
+		listing.NoRoster, roster = err.Error(), archive.Roster{}
+	} else if err != nil {
+		return err
+	}
+	domains := map[app.ID][]string{}
+	for host, id := range roster.Domains {
+		domains[id] = append(domains[id], host)
+	}
+	ids, err := lineage.Choose(r.Context(), roster, source.App)
+	for _, id := range ids {
+		listing.Apps = append(listing.Apps, client.ArchivedApp{ID: id, Domains: domains[id]})
+	}
+	return Answer(w, listing, err)
+}
+
+func (a *API) restoreTokens(w http.ResponseWriter, r *http.Request) error {
+	_, _, roster, err := a.readRoster(r)
+	if err != nil {
+		return err
+	}
+	return Answer(w, struct{}{}, a.tokens().Import(r.Context(), roster.Tokens, func(name string) (bool, error) {
+		entry, err := a.Cluster.Directory.Lookup(r.Context(), name)
+		if errors.Is(err, directory.ErrNotFound) {
+			return false, nil
+		}
+		origin, originErr := a.originOf(r.Context(), entry.ID)
+		return !roster.Apps[origin] || origin.Name() != name, cmp.Or(err, originErr)
+	}))
+}
+
+// originKey holds the archived stack that one was restored from, so that its domains and tokens go to no other of that name.
+func originKey(id app.ID) string { return "origin-of/" + string(id) }
+
+func (a *API) originOf(ctx context.Context, id app.ID) (app.ID, error) {
+	entry, err := a.Cluster.Directory.Get(ctx, originKey(id))
+	if errors.Is(err, directory.ErrNotFound) {
+		return "", nil
+	}
+	return app.ID(entry.Value), err
+}
+
+func (a *API) createToUnarchive(call *stackCall) error {
+	if call.limited {
+		return failure(http.StatusForbidden, "only the cluster's own token can read the archive")
+	}
+	call.creates = true
+	return a.createIfNew(call, client.Change{})
+}
+
+func (a *API) unarchive(w http.ResponseWriter, call stackCall) error {
+	point, err := a.fillFromArchive(call)
+	if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
+		a.undoCreate(call.Context(), call.id)
+	}
+	return Answer(w, point, err)
+}
+
+func (a *API) fillFromArchive(call stackCall) (point client.Point, _ error) {
+	var asked client.Unarchive
+	if err := json.Unmarshal(call.body, &asked); err != nil || !filepath.IsLocal(string(asked.ID)) {
+		return point, failure(http.StatusBadRequest, "give the ID of an app in the archive")
+	}
+	ctx := call.Context()
+	if state, err := a.Stacks.Confirmed(ctx, call.id); err != nil {
+		return point, err
+	} else if len(state.Releases) > 0 {
+		if origin, err := a.originOf(ctx, call.id); origin != asked.ID {
+			return point, cmp.Or(err, verb.ErrDeployed)
+		}
+		return point, nil
+	}
+	lineage, err := a.openLineage(ctx, asked.ArchiveSource)
+	if err != nil {
+		return point, err
+	}
+	err = lineage.Fetch(ctx, asked.ID, a.Bundles, func(fetched archive.Copy) error {
+		release := fetched.Release
+		point = describePoint(fetched.Point)
+		release.Note = fmt.Sprintf("from the archive: v%d of %s, as of %s", release.Version, asked.ID.Name(), point.Time.Format(time.RFC3339))
+		if err := a.Bundles.Replicate(ctx, release.Bundle, a.Stacks.Replicas(call.id)); err != nil {
+			return err
+		}
+		return verb.Fill(ctx, a.Stacks, call.id, fetched.Volumes, release, func(app.Release) error {
+			_, err := a.Cluster.Directory.Put(ctx, originKey(call.id), []byte(asked.ID), directory.AnyVersion)
+			return err
+		})
+	})
+	return point, err
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/api"
+	"tidewell/internal/stack/archive"
+	"tidewell/internal/store/bucket"
+)
+
+// openArchive opens the node's own if location is empty.
+func (c Config) openArchive(location string) (*bucket.Bucket, error) {
+	if c.ArchiveKeyFile == "" {
+		return nil, errors.New("an archive needs --archive-key-file on every node: make one with `openssl rand -hex 32`, and keep a copy outside the cluster")
+	}
+	key, err := readSecret(c.ArchiveKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return bucket.Open(cmp.Or(location, c.Archive), string(key))
+}
+
+func (n *node) newArchiver() error {
+	if n.config.Archive == "" {
+		return nil
+	}
+	store, err := n.config.openArchive("")
+	if err != nil {
+		return err
+	}
+	n.archiver = archive.New(archive.Options{
+		Bucket: store, Cluster: n.cluster, Stacks: n.stacks, Bundles: n.bundles, Logger: n.logger,
+		Roster: func(ctx context.Context) (archive.Roster, error) { return api.ReadRoster(ctx, n.cluster.Directory) },
+	})
+	n.metrics.WatchArchive(n.archiver.Lag)
+	return nil
+}
+
+// Pointed implements ledger.Hooks.
+func (h replicaHooks) Pointed(id app.ID) {
+	if h.node.archiver != nil {
+		h.node.archiver.Note(id)
+	}
+}

@@ -1,0 +1,145 @@
+// Package archive keeps the latest point of every stack outside the cluster, and reads it back.
+//
+// Each cluster writes under a lineage of its own, and each stack under its ID, so nothing that is restored writes over its origin:
+//
+//	LINEAGE/roster                          the apps, domains and tokens
+//	LINEAGE/files/DIGEST                    a release's bundle
+//	LINEAGE/apps/ID/POINT-FROM-FIRST.data   a volume.Delta for each volume that differs from point FROM
+//	LINEAGE/apps/ID/POINT-FROM-FIRST.link   that point and its release; written last
+//
+// Links form a chain back to FIRST, whose FROM is 0. A name fixes its content, so two nodes may upload one stack at once.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/app"
+	"tidewell/internal/codec"
+	"tidewell/internal/format"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/bucket"
+)
+
+const linkSuffix, dataSuffix = ".link", ".data"
+
+// Lineage is one cluster's part of an archive.
+type Lineage struct {
+	Bucket *bucket.Bucket
+	Name   string
+}
+
+// place names a link.
+type place struct {
+	_                  struct{} `cbor:",toarray"`
+	Point, From, First uint64
+}
+
+type link struct {
+	place place
+
+	// At has one point, since only Points stores all of its fields.
+	At       ledger.Points `cbor:"1,keyasint"`
+	Release  app.Release   `cbor:"2,keyasint"`
+	Previous place         `cbor:"3,keyasint"`
+	// Links and Bytes count the chain after its first link.
+	Links int   `cbor:"4,keyasint"`
+	Bytes int64 `cbor:"5,keyasint"`
+}
+
+func (l link) point() ledger.Point {
+	if len(l.At) == 0 {
+		return ledger.Point{}
+	}
+	return l.At[0]
+}
+
+func (l Lineage) folderOf(id app.ID) string { return path.Join(l.Name, "apps", string(id)) }
+
+func (l Lineage) pathOf(id app.ID, p place) string {
+	return path.Join(l.folderOf(id), fmt.Sprintf("%d-%d-%d", p.Point, p.From, p.First))
+}
+
+func (l Lineage) filesPath(digest string) string { return path.Join(l.Name, "files", digest) }
+
+// object is one of a stack's.
+type object struct {
+	bucket.Entry
+	place
+}
+
+func (o object) isLink() bool { return strings.HasSuffix(o.Name, linkSuffix) }
+
+// objectsOf lists the newest first.
+func (l Lineage) objectsOf(ctx context.Context, id app.ID) (objects []object, _ error) {
+	entries, err := l.Bucket.List(ctx, l.folderOf(id))
+	for _, entry := range entries {
+		o := object{Entry: entry}
+		if _, err := fmt.Sscanf(entry.Name, "%d-%d-%d.", &o.Point, &o.From, &o.First); err == nil {
+			objects = append(objects, o)
+		}
+	}
+	slices.SortFunc(objects, func(a, b object) int { return cmp.Or(cmp.Compare(b.Point, a.Point), cmp.Compare(b.First, a.First)) })
+	return objects, err
+}
+
+var errNothing = errors.New("the archive has none of its data")
+
+func (l Lineage) newestOf(ctx context.Context, id app.ID, objects []object) (link, error) {
+	if at := slices.IndexFunc(objects, object.isLink); at >= 0 {
+		return l.readLink(ctx, id, objects[at].place)
+	}
+	return link{}, errNothing
+}
+
+func (l Lineage) readLink(ctx context.Context, id app.ID, p place) (link, error) {
+	found := link{place: p}
+	err := l.load(ctx, l.pathOf(id, p)+linkSuffix, &found)
+	return found, err
+}
+
+// superseded lists the chains before one that has been whole for longer than any upload lasts. That of the newest link is never among them.
+func superseded(objects []object, now time.Time) []object {
+	var newest, settled uint64
+	for _, o := range objects {
+		if o.isLink() {
+			if newest = cmp.Or(newest, o.First); now.Sub(o.Written) > oldChainsStay {
+				settled = max(settled, o.First)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(objects), func(o object) bool { return o.First >= min(settled, newest) })
+}
+
+// save stores a value as CBOR, behind the byte of its format level.
+func (l Lineage) save(ctx context.Context, name string, value any) error {
+	encoded, err := cbor.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return l.Bucket.Write(ctx, name, func(w io.Writer) error {
+		_, err := w.Write(append([]byte{byte(format.Current)}, encoded...))
+		return err
+	})
+}
+
+func (l Lineage) load(ctx context.Context, name string, value any) error {
+	return l.Bucket.Read(ctx, name, func(r io.Reader) error {
+		stored, err := io.ReadAll(r)
+		if err != nil || len(stored) == 0 {
+			return cmp.Or(err, bucket.ErrDamaged)
+		} else if format.Level(stored[0]) > format.Current {
+			return fmt.Errorf("format %d needs a newer Tidewell", stored[0])
+		}
+		return codec.Decode(stored[1:], value)
+	})
+}

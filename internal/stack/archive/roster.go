@@ -1,0 +1,101 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"path"
+	"reflect"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/store/bucket"
+	"tidewell/internal/wait"
+)
+
+const (
+	lineageKey = "archive-lineage"
+	// The roster is read every rosterEvery, or less often if that would take more than one part in rosterShare of the time.
+	rosterEvery, rosterShare = 10 * time.Second, 20
+)
+
+// Roster is what the directory held at a time.
+type Roster struct {
+	UnixMS  int64             `cbor:"1,keyasint"`
+	Apps    map[app.ID]bool   `cbor:"2,keyasint"`
+	Domains map[string]app.ID `cbor:"3,keyasint"`
+	Tokens  [][]byte          `cbor:"4,keyasint"`
+}
+
+// OwnLineage returns the cluster's name in any archive, which the first caller makes up.
+func OwnLineage(ctx context.Context, dir *directory.Directory) (string, error) {
+	entry, err := dir.Get(ctx, lineageKey)
+	if errors.Is(err, directory.ErrNotFound) {
+		name := time.Now().UTC().Format("2006-01-02-") + strings.ToLower(rand.Text()[:8])
+		_, _ = dir.Put(ctx, lineageKey, []byte(name), directory.Absent) // the next read tells who has won
+		entry, err = dir.Get(ctx, lineageKey)
+	}
+	return string(entry.Value), err
+}
+
+// Roster reads the lineage's.
+func (l Lineage) Roster(ctx context.Context) (roster Roster, _ error) {
+	err := l.load(ctx, l.rosterPath(), &roster)
+	return roster, err
+}
+
+func (l Lineage) rosterPath() string { return path.Join(l.Name, "roster") }
+
+// checkKey keeps a node with another key from adding objects that a restore could not open.
+func (a *Archiver) checkKey(ctx context.Context) error {
+	if a.keyFits.Load() {
+		return nil
+	}
+	_, err := a.lineage.Roster(ctx)
+	if a.keyFits.Store(err == nil); errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// keepRoster is the work of one node of the first shard. It also writes one that has not changed now and then, over any that a stale node has left.
+func (a *Archiver) keepRoster(ctx context.Context) {
+	var stored Roster
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		var err error
+		began := time.Now()
+		if a.isFirstUp(a.Cluster.Directory.Voters(0)) {
+			stored, err = a.saveRoster(ctx, stored)
+		} else {
+			stored = Roster{}
+		}
+		a.mu.Lock()
+		if pause = rosterEvery; err == nil {
+			a.rosterDue, pause = time.Time{}, min(max(pause, rosterShare*time.Since(began)), surveyEvery)
+		} else if a.rosterDue.IsZero() {
+			a.rosterDue = began
+			a.Logger.Warn("names, domains and tokens were not archived; it will be tried again", "error", err)
+		}
+		a.mu.Unlock()
+	}
+}
+
+func (a *Archiver) saveRoster(ctx context.Context, stored Roster) (Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
+	defer cancel()
+	if err := a.checkKey(ctx); err != nil {
+		return stored, err
+	}
+	now := time.Now()
+	roster, err := a.Roster(ctx)
+	if roster.UnixMS = stored.UnixMS; err != nil || reflect.DeepEqual(roster, stored) && now.Sub(time.UnixMilli(stored.UnixMS)) < surveyEvery {
+		return stored, err
+	}
+	roster.UnixMS = now.UnixMilli()
+	if err := a.lineage.save(ctx, a.lineage.rosterPath(), roster); err != nil {
+		return Roster{}, err
+	}
+	return roster, nil
+}

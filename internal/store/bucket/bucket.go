@@ -1,0 +1,164 @@
+// Package bucket keeps compressed, encrypted objects in an S3 store or a folder.
+//
+// An object is an age file whose passphrase is the key, around a zstd stream. It appears whole or not at all.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Why an object cannot be read.
+var (
+	ErrMissing  = errors.New("it is missing")
+	ErrWrongKey = errors.New("the key does not open it: give the nodes the --archive-key-file that it was written with")
+	ErrDamaged  = errors.New("it is damaged")
+)
+
+// keyStretch is the least that age allows. The key is random, so there is nothing to guess.
+const keyStretch = 1
+
+// Entry is an object, or with a zero time a folder.
+type Entry struct {
+	Name    string // within the folder that was listed
+	Written time.Time
+}
+
+type store interface {
+	put(ctx context.Context, name string, content io.Reader) error
+	get(ctx context.Context, name string) (io.ReadCloser, error)
+	list(ctx context.Context, folder string) ([]Entry, error)
+	remove(ctx context.Context, name string) error
+}
+
+// Bucket is safe for concurrent use.
+type Bucket struct {
+	store store
+	seal  *age.ScryptRecipient
+	open  *age.ScryptIdentity
+}
+
+// Open takes s3://BUCKET/PREFIX?endpoint=URL&region=NAME, or the path of a folder. It makes no call yet.
+func Open(location, key string) (b *Bucket, err error) {
+	b = &Bucket{store: folder(location)}
+	if strings.HasPrefix(location, "s3://") {
+		b.store, err = openS3(location)
+	} else if !filepath.IsAbs(location) {
+		err = errors.New("give s3://BUCKET/PREFIX, or the whole path of a folder")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("bad archive: %w", err)
+	}
+	if b.seal, err = age.NewScryptRecipient(key); err != nil {
+		return nil, err
+	}
+	b.seal.SetWorkFactor(keyStretch)
+	if b.open, err = age.NewScryptIdentity(key); err != nil {
+		return nil, err
+	}
+	b.open.SetMaxWorkFactor(keyStretch)
+	return b, nil
+}
+
+// Write stores what fill writes, unless that fails.
+func (b *Bucket) Write(ctx context.Context, name string, fill func(io.Writer) error) error {
+	content, w := io.Pipe()
+	filled := make(chan struct{})
+	go func() {
+		defer close(filled)
+		w.CloseWithError(b.encode(w, fill))
+	}()
+	err := b.store.put(ctx, name, content)
+	_ = content.Close()
+	if <-filled; err != nil {
+		return fmt.Errorf("write %s to the archive: %w", name, err)
+	}
+	return nil
+}
+
+func (b *Bucket) encode(w io.Writer, fill func(io.Writer) error) error {
+	sealed, err := age.Encrypt(w, b.seal)
+	if err != nil {
+		return err
+	}
+	packed, err := zstd.NewWriter(sealed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	if err != nil {
+		return err
+	}
+	if err := fill(packed); err != nil {
+		return fmt.Errorf("make its content: %w", err) // a bare EOF would pass for the end
+	}
+	return errors.Join(packed.Close(), sealed.Close())
+}
+
+// Read passes an object to use, and succeeds only if all of it is whole.
+func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) error) error {
+	content, err := b.store.get(ctx, name)
+	if err == nil {
+		defer content.Close()
+		source := &watched{Reader: content}
+		if err = b.decode(source, use); source.err != nil {
+			err = source.err
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("read %s from the archive: %w", name, err)
+	}
+	return nil
+}
+
+func (b *Bucket) decode(content io.Reader, use func(io.Reader) error) error {
+	opened, err := age.Decrypt(content, b.open)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return ErrWrongKey
+	} else if err != nil {
+		return ErrDamaged
+	}
+	unpacked, err := zstd.NewReader(opened, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer unpacked.Close()
+	plain := &watched{Reader: unpacked}
+	if err = use(plain); err == nil {
+		_, err = io.Copy(io.Discard, plain)
+	}
+	if _, tail := io.Copy(io.Discard, io.LimitReader(opened, 1)); plain.err != nil || tail != nil {
+		return ErrDamaged
+	}
+	return err
+}
+
+// watched remembers a reader's failure, which the layers above would take for their own.
+type watched struct {
+	io.Reader
+	err error
+}
+
+func (w *watched) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		w.err = err
+	}
+	return n, err
+}
+
+// List returns what is directly in a folder. The top is "".
+func (b *Bucket) List(ctx context.Context, folder string) ([]Entry, error) {
+	entries, err := b.store.list(ctx, folder)
+	if err != nil {
+		return nil, fmt.Errorf("list the archive: %w", err)
+	}
+	return entries, nil
+}
+
+// Remove can be repeated.
+func (b *Bucket) Remove(ctx context.Context, name string) error { return b.store.remove(ctx, name) }
