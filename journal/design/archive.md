@@ -22,4 +22,4 @@ So `Follow` takes no index from the stream, and a seeded test leads between poin
 
 A token names apps by name. One that is restored beside a stranger's app of that name must not reach it, so the directory notes where each restored stack came from.
 
-**Not built.** Idle apps do not leave the local disks. Data is not read back after its upload; only a missing object is noticed, at the hourly listing. Bundles are never collected.
+**Not built.** Idle apps do not leave the local disks. Data is not read back after its upload; only a missing object is noticed, at the hourly listing. Bundles are never collected, nor is the note of a restored stack's origin.

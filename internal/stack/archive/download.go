@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/bucket"
 	"tidewell/internal/store/volume"
 )
 
