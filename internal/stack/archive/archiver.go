@@ -89,14 +89,15 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 }
 
-// survey makes up for a lost note, and for the point that an upgrade, a crash or a deploy without writes has not made.
+// survey makes up for a lost note, and for the point that an upgrade or a deploy without writes has not made.
 func (a *Archiver) survey(ctx context.Context, id app.ID) {
 	state, err := a.Stacks.Peek(id)
 	if err != nil || !a.answersFor(id, state) {
 		return
 	}
 	release, deployed := state.Release()
-	lacksPoint := state.DiffersFromNewestPoint() && time.Since(state.History.Newest().Time()) > surveyEvery/2
+	crashed := state.Open && !a.Stacks.Active(id) // a seal would keep it from being booted ahead, which makes a point too
+	lacksPoint := !crashed && state.DiffersFromNewestPoint() && time.Since(state.History.Newest().Time()) > surveyEvery/2
 	if lacksPoint && deployed && release.KeepsHistoryFor() != app.NoHistory && !slices.ContainsFunc(a.Stacks.Replicas(id), a.isTooOld) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
