@@ -16,6 +16,7 @@ import (
 
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 )
 
@@ -25,6 +26,8 @@ type Entry struct {
 	Key     string
 	Value   []byte
 	Version uint64
+	// Guarded is set only by reads of one key. See PutGuarded.
+	Guarded bool `cbor:"-"`
 }
 
 // Conditions for Put and Delete, besides an Entry's Version.
@@ -99,13 +102,16 @@ func (d *Directory) read(ctx context.Context, key string, req request) (Entry, e
 	if len(reply.Entries) == 0 {
 		return Entry{}, fmt.Errorf("get %q: %w", key, ErrNotFound)
 	}
-	return reply.Entries[0], nil
+	entry := reply.Entries[0]
+	entry.Guarded = reply.Guarded
+	return entry, nil
 }
 
 // Put sets a key if its version is ifVersion, and returns the new version.
 // Otherwise it fails with ErrConflict.
 func (d *Directory) Put(ctx context.Context, key string, value []byte, ifVersion uint64) (uint64, error) {
-	return d.write(ctx, change{Key: key, Value: value, IfVersion: ifVersion})
+	reply, err := d.write(ctx, change{Key: key, Value: value, IfVersion: ifVersion})
+	return reply.Version, err
 }
 
 // Delete removes a key if its version is ifVersion, or else fails with ErrConflict.
@@ -115,32 +121,32 @@ func (d *Directory) Delete(ctx context.Context, key string, ifVersion uint64) er
 	return err
 }
 
-func (d *Directory) write(ctx context.Context, c change) (uint64, error) {
+func (d *Directory) write(ctx context.Context, c change) (reply, error) {
 	if len(c.Key) > MaxKeyBytes || len(c.Value) > MaxValueBytes {
-		return 0, fmt.Errorf("write %.40q: a key may have %d bytes and a value %d", c.Key, MaxKeyBytes, MaxValueBytes)
+		return reply{}, fmt.Errorf("write %.40q: a key may have %d bytes and a value %d", c.Key, MaxKeyBytes, MaxValueBytes)
 	}
-	c.Token = rand.Uint64()
+	c.Token, c.Level = rand.Uint64(), format.Current
 	req := request{Shard: shardOf(c.Key), Change: &c}
 	// A version never comes back, but these conditions do. So a copy of the request that is
 	// delayed must expire while the shard still remembers the verdict on the first.
 	if c.IfVersion == Absent || c.IfVersion == AnyVersion {
 		now, err := d.ask(ctx, request{Shard: req.Shard, Get: &c.Key})
 		if err != nil {
-			return 0, err
+			return reply{}, err
 		}
 		if c.IfVersion == Absent && len(now.Entries) > 0 {
-			return 0, fmt.Errorf("write %q: %w", c.Key, ErrConflict)
+			return reply{}, fmt.Errorf("write %q: %w", c.Key, ErrConflict)
 		}
 		if now.Committed != 0 {
 			req.Expires = now.Committed + changeLife
 		}
 	}
-	reply, err := d.ask(ctx, req)
-	if reply.Expired {
-		return 0, fmt.Errorf("%w: write %q: %w", ErrUnavailable, c.Key, ErrSlow)
+	got, err := d.ask(ctx, req)
+	if got.Expired {
+		return reply{}, fmt.Errorf("%w: write %q: %w", ErrUnavailable, c.Key, ErrSlow)
 	}
-	if err == nil && reply.Version == refused {
+	if err == nil && got.Version == refused {
 		err = fmt.Errorf("write %q: %w", c.Key, ErrConflict)
 	}
-	return reply.Version, err
+	return got, err
 }

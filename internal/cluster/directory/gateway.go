@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
 )
 
 const (
@@ -15,9 +16,9 @@ const (
 
 // ask takes a request that needs a leader through this node's gateway, if it has one that
 // answers. So a leader hears from the square root of the nodes, and a node keeps one
-// connection warm where it would open one to each leader.
+// connection warm where it would open one to each leader. A gateway of an earlier release gets no changes, as it would drop their level.
 func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
-	if gateway := d.gateway(); gateway != 0 && req.needsQuorum() {
+	if gateway := d.gateway(); gateway != 0 && req.needsQuorum() && (req.Change == nil || d.members.LevelOf(gateway) >= format.Five) {
 		calling, cancel := context.WithCancel(ctx)
 		go func() {
 			d.stalls(calling, gateway, req)

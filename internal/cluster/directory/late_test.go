@@ -14,17 +14,24 @@ import (
 	"tidewell/internal/store/group"
 )
 
-func TestALateCopyOfAWriteDoesNotBringItsKeyBack(t *testing.T) {
-	d, ctx := lone(t, nil), t.Context()
-	self, shard := d.members.Self().ID, shardOf("key")
+func loneVoter(t *testing.T, shard Shard) *Directory {
+	d := lone(t, nil)
+	self := d.members.Self().ID
 	groups, err := group.NewHost(group.Options{
 		Dir: t.TempDir(), Self: self, Transport: struct{ group.Transport }{}, // a lone voter sends nothing
 		Open: func(_ group.ID, dir string) (group.Machine, error) { return OpenShard(dir) },
 	})
 	require.NoError(t, err)
-	defer func() { d.Close(); assert.NoError(t, groups.Close()) }()
-	require.NoError(t, groups.Create(ctx, shard.Group(), []peer.ID{self}))
+	t.Cleanup(func() { d.Close(); assert.NoError(t, groups.Close()) })
+	require.NoError(t, groups.Create(t.Context(), shard.Group(), []peer.ID{self}))
 	d.server.groups = groups
+	return d
+}
+
+func TestALateCopyOfAWriteDoesNotBringItsKeyBack(t *testing.T) {
+	shard := shardOf("key")
+	d, ctx := loneVoter(t, shard), t.Context()
+	self := d.members.Self().ID
 	var first atomic.Pointer[request]
 	peer.Handle(d.members.Peers, serveCall, func(ctx context.Context, from peer.ID, req request) (reply, error) {
 		if req.Change != nil {

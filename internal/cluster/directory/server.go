@@ -53,6 +53,8 @@ type reply struct {
 	Committed uint64 `cbor:"5,keyasint,omitempty"`
 	// Expired says that the change was not proposed this time.
 	Expired bool `cbor:"6,keyasint,omitempty"`
+	// Guarded says that the version that was read, or written with a guard, has one.
+	Guarded bool `cbor:"7,keyasint,omitempty"`
 }
 
 var errNotLoaded = errors.New("shard is not loaded")
@@ -126,13 +128,18 @@ func answer(ctx context.Context, shard *group.Handle, req request) (reply, error
 		if stored, committed := shard.Progress(); req.Expires != 0 && max(stored, committed) >= req.Expires {
 			return reply{Expired: true}, nil
 		}
-		record, err := changeFormat.Encode(req.Change)
+		record, err := req.Change.format().Encode(req.Change)
 		if err != nil {
 			return reply{}, err
 		}
 		_, verdict, err := shard.Propose(record).Wait(ctx)
 		version, _ := verdict.(uint64)
-		return reply{Version: version}, err
+		if err != nil || !req.Change.Guard {
+			return reply{Version: version}, err
+		}
+		// The verdict may be that on an earlier copy of the request, which had lost its guard on the way.
+		now, err := read(shard, request{Hint: &req.Change.Key})
+		return reply{Version: version, Guarded: now.Guarded && now.Entries[0].Version == version}, err
 	}
 	if err := shard.Confirm(ctx); err != nil {
 		return reply{}, fmt.Errorf("confirm shard: %w", err)

@@ -7,11 +7,13 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/statefile"
 )
@@ -39,6 +41,9 @@ type change struct {
 	IfVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// Token is random, and the same on every repeat of one request.
 	Token uint64 `cbor:"5,keyasint"`
+	// Level is the sender's. It and Guard are explained in guard.go.
+	Level format.Level `cbor:"6,keyasint,omitempty"`
+	Guard bool         `cbor:"7,keyasint,omitempty"`
 }
 
 type outcome struct {
@@ -47,9 +52,10 @@ type outcome struct {
 }
 
 type contents struct {
-	Applied uint64    `cbor:"1,keyasint"`
-	Entries []Entry   `cbor:"2,keyasint"` // sorted by key
-	Recent  []outcome `cbor:"3,keyasint"`
+	Applied uint64          `cbor:"1,keyasint"`
+	Entries []Entry         `cbor:"2,keyasint"` // sorted by key
+	Recent  []outcome       `cbor:"3,keyasint"`
+	Guarded map[string]bool `cbor:"4,keyasint,omitempty"` // by key
 }
 
 // store is one replica of a shard: all in memory, and checkpointed as one file.
@@ -62,8 +68,11 @@ type store struct {
 
 // OpenShard opens the machine of a shard's group.
 func OpenShard(dir string) (group.Machine, error) {
-	s := &store{path: filepath.Join(dir, "entries")}
+	s := &store{path: filepath.Join(dir, "entries"), contents: contents{Guarded: map[string]bool{}}}
 	err := storeFormat.Load(s.path, &s.contents)
+	if errors.Is(err, statefile.ErrOtherFormat) {
+		err = guardedStoreFormat.Load(s.path, &s.contents)
+	}
 	if errors.Is(err, statefile.ErrDamaged) {
 		return nil, fmt.Errorf("%w: %w", group.ErrDamaged, err)
 	}
@@ -81,7 +90,7 @@ func (s *store) Applied() uint64 {
 
 func (s *store) Apply(index uint64, record []byte) (any, error) {
 	var c change
-	if err := changeFormat.Decode(bytes.NewReader(record), &c); err != nil {
+	if err := decodeEither(changeFormat, guardingFormat, record, &c); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -105,13 +114,19 @@ func (s *store) change(index uint64, c change) (verdict uint64) {
 	switch {
 	case c.IfVersion != AnyVersion && c.IfVersion != version:
 		return refused
+	case s.Guarded[c.Key] && !c.passesGuard(s.Entries[at].Value):
+		return refused
 	case c.Delete && found:
+		delete(s.Guarded, c.Key)
 		s.Entries = slices.Delete(s.Entries, at, at+1)
 	case c.Delete:
 	case found:
 		s.Entries[at] = entry
 	default:
 		s.Entries = slices.Insert(s.Entries, at, entry)
+	}
+	if c.Guard && !c.Delete {
+		s.Guarded[c.Key] = true
 	}
 	return index
 }
@@ -124,7 +139,7 @@ func (s *store) get(key string) reply {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if at, found := s.find(key); found {
-		return reply{Entries: []Entry{s.Entries[at]}}
+		return reply{Entries: []Entry{s.Entries[at]}, Guarded: s.Guarded[key]}
 	}
 	return reply{}
 }
@@ -150,7 +165,7 @@ func (s *store) scan(want scan) (r reply) {
 func (s *store) clone() contents {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return contents{s.contents.Applied, slices.Clone(s.Entries), slices.Clone(s.Recent)}
+	return contents{s.contents.Applied, slices.Clone(s.Entries), slices.Clone(s.Recent), maps.Clone(s.Guarded)}
 }
 
 // Salvage implements group.Salvager. The changes that are lost may have revoked any token.
@@ -166,11 +181,14 @@ func (s *store) Salvage(uint64) {
 	})
 }
 
-func (s *store) Checkpoint() error { return storeFormat.Save(s.path, s.clone()) }
+func (s *store) Checkpoint() error {
+	c := s.clone()
+	return c.format().Save(s.path, c)
+}
 
 func (s *store) Snapshot() (uint64, group.SnapshotData, error) {
 	c := s.clone()
-	data, err := storeFormat.Encode(c)
+	data, err := c.format().Encode(c)
 	return c.Applied, snapshot{bytes.NewReader(data)}, err
 }
 
@@ -179,9 +197,14 @@ type snapshot struct{ *bytes.Reader }
 func (snapshot) Close() error { return nil }
 
 func (s *store) Restore(index uint64, data io.Reader) error {
+	content, err := io.ReadAll(io.LimitReader(data, statefile.MaxBytes))
+	if err != nil {
+		return fmt.Errorf("read a shard's copy: %w", err)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := storeFormat.Decode(data, &s.contents)
+	clear(s.Guarded)
+	err = decodeEither(storeFormat, guardedStoreFormat, content, &s.contents)
 	s.contents.Applied = index
 	return err
 }

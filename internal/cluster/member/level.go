@@ -19,8 +19,8 @@ func (v *view) Level() format.Level {
 	return max(level, format.Oldest)
 }
 
-// hasOutgrown reports whether a node of that level must stay out. At level 5 stacks list their domains,
-// and an earlier release would remove one without telling them.
+// hasOutgrown reports whether a node of that level must stay out. At level 5 an earlier release could hold
+// few stacks and shards, and would turn the hints for domains off.
 func (v *view) hasOutgrown(level format.Level) bool {
 	return level < format.Five && v.Level() >= format.Five
 }

@@ -4,9 +4,10 @@
 // The rule is that a stack lists a domain only while the directory gives it that domain. Each side
 // fences the other, whichever node stalls or is deposed between the two steps:
 //
-//	to list:   on the home, write the directory's entry again; then commit the list with the domain
+//	to list:   on the home, write the directory's entry again, with a guard; then commit the list with the domain
 //	to remove: read the entry; on the home, commit the list without it; then delete that version of the entry
 //
+// The guard keeps out an earlier release, which would delete the entry and not tell the stack.
 // A stack's list may lack a domain, which then needs the directory's quorum until a request has it listed.
 package domain
 
@@ -56,12 +57,15 @@ func New(c *cluster.Cluster, stacks *stack.Manager, router *route.Router) *Keepe
 	return k
 }
 
-// Usable implements route.DomainHints. An earlier release checks no list, and removes a domain without telling the stack.
+// Usable implements route.DomainHints. An earlier release checks no list, and cannot hold a shard with guards.
 func (k *Keeper) Usable() bool { return k.cluster.Members.Level() >= format.Five }
 
 // Hint implements route.DomainHints.
 func (k *Keeper) Hint(ctx context.Context, host string) (app.ID, error) {
 	entry, err := k.cluster.Directory.Peek(ctx, route.DomainKey(host))
+	if err == nil && !entry.Guarded { // never listed, or its shard was recovered from a copy that had missed that
+		err = directory.ErrUnguarded
+	}
 	return app.ID(entry.Value), err
 }
 
@@ -184,7 +188,7 @@ func (k *Keeper) serveEdit(ctx context.Context, _ peer.ID, e edit) (none struct{
 		if err != nil || version == directory.Absent {
 			return none, err
 		}
-		if _, err := k.cluster.Directory.Put(ctx, route.DomainKey(e.Host), []byte(e.ID), version); err != nil {
+		if err := k.cluster.Directory.PutGuarded(ctx, route.DomainKey(e.Host), []byte(e.ID), version); err != nil {
 			return none, err
 		}
 		hosts = append(hosts, e.Host)

@@ -32,7 +32,7 @@ func (k *Keeper) HintWithDoor(ctx context.Context, host string) (app.ID, peer.ID
 	}()
 	id, err := k.Hint(ctx, host)
 	if owners <- id; err != nil {
-		return "", 0, err
+		return id, 0, err
 	}
 	select {
 	case door := <-doors:

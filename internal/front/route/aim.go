@@ -19,7 +19,7 @@ var ErrMoved = errors.New("the domain has left that app")
 type DomainHints interface {
 	// Usable reports whether the whole cluster keeps to that.
 	Usable() bool
-	// Hint returns whose a domain is, by any one copy of the directory.
+	// Hint returns whose a domain is, by any one copy of the directory. With directory.ErrUnguarded that stack must list it first.
 	Hint(ctx context.Context, host string) (app.ID, error)
 	// HintWithDoor is Hint, and also returns the Target's Door.
 	HintWithDoor(ctx context.Context, host string) (_ app.ID, door peer.ID, _ error)
@@ -62,7 +62,9 @@ func (r *Router) Aim(ctx context.Context, hostHeader string) (Target, error) {
 	if !known || !owner.isFreshAt(arrived) {
 		select {
 		case hinted := <-r.hintDomain(host):
-			if owner = hinted.Val.(*domainOwner); hinted.Err != nil || !owner.isFreshAt(arrived) {
+			if owner = hinted.Val.(*domainOwner); errors.Is(hinted.Err, directory.ErrUnguarded) {
+				return r.Settle(ctx, host, Target{ID: owner.id, Hinted: host})
+			} else if hinted.Err != nil || !owner.isFreshAt(arrived) {
 				return r.Settle(ctx, host, Target{})
 			}
 		case <-ctx.Done():
