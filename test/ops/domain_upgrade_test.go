@@ -79,7 +79,7 @@ func TestAnEarlierNodeThatReturnsCannotRemoveAListedDomain(t *testing.T) {
 			deploySayingWho(t, c, "a", "b")
 			earlier.Signal(syscall.SIGSTOP)
 			defer earlier.Signal(syscall.SIGCONT)
-			othersListNone("paused and up", func(n client.Node) bool { return n.Name == earlier.Name && n.Up })
+			othersListNone("paused and up", func(n client.Node) bool { return n.Name == earlier.Name && n.State == "up" })
 			if said, err := c.Command("drain", earlier.Name).CombinedOutput(); err != nil {
 				require.Contains(t, string(said), "has no other node to go to")
 			}
