@@ -23,7 +23,7 @@ state has another first line. That costs redundancy until it is upgraded or repl
 An old node that calls a new one down writes its row without the level. That can only delay a rise.
 
 **Not mended.** Releases up to `193cba1` announce nothing, so they are all level 4, and a `Ceiling` that is gone stays gone until it is set again. The changelog says so.
-The directory's shards have no level yet: the first new record there needs the same byte.
+The directory's shards have no level: [their one new record](../bugs/fixed/earlier-node-removes-domain.md) has a first line of its own.
 
 ## How to use it
 

@@ -18,7 +18,7 @@ Topic: Tests and measurements. A tester, a model, found four ways for a moved do
 
 ## Found
 
-[Three ways](../bugs/fixed/hint-reaches-old-app.md) in which the directory gave a domain out again without its stack's word, and [one through an earlier release](../bugs/open/earlier-node-removes-domain.md), of which a corner remains.
+[Three ways](../bugs/fixed/hint-reaches-old-app.md) in which the directory gave a domain out again without its stack's word, and [one through an earlier release](../bugs/fixed/earlier-node-removes-domain.md).
 
 ## What held, after the first three were fixed
 

@@ -23,7 +23,7 @@ func TestAGuardOutlastsACopyAndARestartAndEndsWithItsKey(t *testing.T) {
 	source.change(2, change{Key: "key", Value: []byte("a"), IfVersion: 1, Level: format.Five})
 	_, data, err := source.Snapshot()
 	require.NoError(t, err)
-	require.NoError(t, copied.Restore(2, data))
+	require.NoError(t, copied.Restore(2, data.(snapshot)))
 	require.NoError(t, copied.Checkpoint())
 	require.ErrorIs(t, storeFormat.Load(copied.path, new(contents)), statefile.ErrOtherFormat, "an earlier release would drop the guard")
 

@@ -4,7 +4,7 @@ Status: fixed. Rank B.
 
 **Found by** a tester, a model, from two costs that [the design of the hints](../../design/directory-failures.md) had accepted. It was never released.
 
-**Cause.** A hint is safe because a stack lists only its own domains. But the directory can give a domain out again without the stack's word, in three ways. [A fourth](../open/earlier-node-removes-domain.md) takes an earlier release.
+**Cause.** A hint is safe because a stack lists only its own domains. But the directory can give a domain out again without the stack's word, in three ways. [A fourth](earlier-node-removes-domain.md) takes an earlier release.
 
 | How it showed, on real nodes in namespaces | `193cba1` | With the first hints | Fix | After it |
 |---|---|---|---|---|
