@@ -24,7 +24,7 @@ list it. That is also the migration. If the quorum contradicts the hint first, t
   conditional delete fails and it starts over. Our first test of this passed without that write, because it raced with `domains add`, which has one of its own. It now races with a request.
 - **A deposed home has an old list.** It hands requests to its app for 0.5 s after its last round at most, and a removal still takes 1 s.
 - **Static sites** are served with no claim, so they have a check of their own, on the state that a quorum has confirmed.
-- **Earlier releases** remove a domain without telling the stack. So hints are used only while every listed node, up or down, is at level 5. The shards got no new field, only new keys, so they still need no level.
+- **Earlier releases** remove a domain without telling the stack. So hints are used only while every listed node, up or down, is at level 5. One that returns later meets [a guard in the shard](../bugs/fixed/earlier-node-removes-domain.md).
 
 **Costs.** A removal needs the app's quorum, and an add or removal takes an epoch. A domain can also leave an app that is never told, and the first version then [answered wrongly](../bugs/fixed/hint-reaches-old-app.md).
 So a hint is kept for a second only, and an app with domains is given up only once its silent nodes are removed.
