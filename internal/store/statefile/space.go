@@ -16,8 +16,11 @@ func FreeBytes(dir string) (int64, error) {
 func Space(dir string) (freeBytes, totalBytes int64, err error) {
 	var fs unix.Statfs_t
 	err = unix.Statfs(dir, &fs)
-	return int64(fs.Bavail) * fs.Bsize, int64(fs.Blocks) * fs.Bsize, err
+	return int64(fs.Bavail) * fs.Bsize, usableBytes(&fs), err
 }
+
+// usableBytes leaves out the blocks that the file system holds back, which can be most of a thin disk.
+func usableBytes(fs *unix.Statfs_t) int64 { return int64(fs.Blocks-fs.Bfree+fs.Bavail) * fs.Bsize }
 
 // inodeBytes is what a free inode stands for: more than a file system has for each, so that only a glut of small files counts.
 const inodeBytes = 32 << 10
