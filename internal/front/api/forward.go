@@ -133,7 +133,7 @@ func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandle
 	if call.home != 0 {
 		err = &stack.Elsewhere{Node: call.home}
 	}
-	var node peer.ID
+	var node, silent peer.ID
 	for range maxHops {
 		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok && moved.Node != 0 {
 			node = moved.Node
@@ -145,9 +145,14 @@ func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandle
 		} else {
 			err = a.forward(w, call, node)
 		}
-		if _, moved := errors.AsType[*stack.Elsewhere](err); !moved && !errors.Is(err, upstream.ErrNotSent) {
+		if errors.Is(err, upstream.ErrNotSent) {
+			silent = node
+		} else if _, moved := errors.AsType[*stack.Elsewhere](err); !moved {
 			return err
 		}
+	}
+	if silent != 0 {
+		return fmt.Errorf("%w: its home, %s, does not answer; a request to the app starts it elsewhere", stack.ErrUnavailable, a.Cluster.Members.Name(silent))
 	}
 	return fmt.Errorf("%w: its home keeps moving: %w", stack.ErrUnavailable, err)
 }
