@@ -151,6 +151,8 @@ type run struct {
 	meter  *machine.Meter          // nil unless it is needed and the nodes are this run's own
 	code   map[string]*client.Code // by program
 	doom   Doom                    // of the storm that is blowing
+	// hurried is set by a timetable, which cannot wait for a sleeping stack whose replica is being copied.
+	hurried bool
 
 	mu    sync.Mutex // guards out and shown
 	shown time.Time

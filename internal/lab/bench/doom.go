@@ -27,14 +27,21 @@ type Doom struct {
 
 func (d Doom) takes(n client.Node) bool { return slices.Contains(d.Machines, n.Machine) }
 
+func (d Doom) takesEntry(nodes []client.Node, v visit) bool {
+	return d.takes(nodes[v.entry%len(nodes)])
+}
+
+func (d Doom) takesHome(nodes []client.Node, s *stack) bool {
+	return slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Name == s.home && d.takes(n) })
+}
+
 // visit sends one request and judges the answer. One that enters at a doomed machine is also recorded apart.
 // If it is lost with that machine, a new one through another stands for it, so that every stack is woken.
 func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.Sample {
 	if len(r.doom.Machines) == 0 {
 		return r.visitOnce(ctx, s, v, how)
 	}
-	entersDoomed := func() bool { return r.doom.takes(r.nodes[v.entry%len(r.nodes)]) }
-	if entersDoomed() && how.due.Before(r.doom.At.Add(balancerLag)) {
+	if r.doom.takesEntry(r.nodes, v) && how.due.Before(r.doom.At.Add(balancerLag)) {
 		patient, cancel := context.WithTimeout(ctx, doomedPatience)
 		defer cancel()
 		atDoomed := how
@@ -46,10 +53,26 @@ func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.
 		v, how.due = s.draw(rand.IntN(s.routes())), time.Now()
 		how.mayBeAwake = true // by the lost one
 	}
-	for entersDoomed() {
+	return r.tagByDoom(s, r.visitOnce(ctx, s, r.spared(r.doom, v), how))
+}
+
+// Revive sends one request to each stack that died awake with its home, and has had none since.
+func (p *Part) Revive(ctx context.Context, series string, doom Doom) {
+	r := p.r
+	_ = forAll(r.stacks, len(r.stacks), func(s *stack) error {
+		if doom.takesHome(r.nodes, s) {
+			r.record(series, s, r.visitOnce(ctx, s, r.spared(doom, usualVisit(s)), request{due: time.Now(), mayBoot: true}))
+		}
+		return nil
+	})
+}
+
+// spared returns v with an entry that does not die.
+func (r *run) spared(doom Doom, v visit) visit {
+	for doom.takesEntry(r.nodes, v) {
 		v.entry = rand.Int()
 	}
-	return r.tagByDoom(s, r.visitOnce(ctx, s, v, how))
+	return v
 }
 
 func (r *run) tagByDoom(s *stack, sample report.Sample) report.Sample {
@@ -57,7 +80,7 @@ func (r *run) tagByDoom(s *stack, sample report.Sample) report.Sample {
 	switch {
 	case time.Now().Before(r.doom.At):
 		tag = "before the kill"
-	case slices.ContainsFunc(r.nodes, func(n client.Node) bool { return n.Name == s.home && r.doom.takes(n) }):
+	case r.doom.takesHome(r.nodes, s):
 		tag = "its home was killed"
 	case sample.At.After(r.doom.RepairAt):
 		tag = "once repair was due"

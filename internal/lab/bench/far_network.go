@@ -18,7 +18,7 @@ import (
 
 // Nodes listen at nearHost and are dialled at farHost, which is routed into a TUN device. That hands each packet back late, with
 // the two addresses swapped, which changes no checksum. So TCP's own handshake is delayed too, and the kernel needs no netem.
-const nearHost, farHost = "10.77.0.1", "10.77.0.2"
+const nearHost, farHost = "10.213.0.1", "10.213.0.2"
 
 const mtu = 60000
 

@@ -27,7 +27,7 @@ type Part struct {
 // NewPart drives the cluster at config.API, and adds what it measures to results.
 func NewPart(config Config, prefix string, results *report.Report, out io.Writer) *Part {
 	r := newRun(config, results, out)
-	r.prefix = prefix
+	r.prefix, r.hurried = prefix, true
 	return &Part{r: r}
 }
 
@@ -129,6 +129,9 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 
 // Sleep puts all the stacks to sleep, and out of the page cache.
 func (p *Part) Sleep(ctx context.Context) error {
+	if err := p.listNodes(ctx); err != nil { // an empty cache is filled first
+		return err
+	}
 	return forAll(p.r.stacks, len(p.r.stacks), func(s *stack) error { return p.r.putToSleep(ctx, s, 0) })
 }
 

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	settleTimeout = 2 * time.Minute // a first standby copy of a large image is paced
-	settlePoll    = 100 * time.Millisecond
+	settleTimeout  = 2 * time.Minute // a first standby copy of a large image is paced
+	hurriedTimeout = 15 * time.Second
+	settlePoll     = 100 * time.Millisecond
 	// A stack that has just booted idles this many times longer. About 50 s after its heap
 	// stops growing V8 compacts all of it, which a real idle timeout would leave time for.
 	firstIdleTimes = 5
@@ -153,7 +154,7 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
-	for gap, deadline := settlePoll, time.Now().Add(settleTimeout); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
+	for gap, began := settlePoll, time.Now(); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
 		left := r.watcher.Observe(r.pids).Of(s.id)
 		if left == "" {
 			pages, err := machine.Evict(r.local.Paths(s.id))
@@ -162,7 +163,11 @@ func (r *run) evict(ctx context.Context, s *stack) error {
 			}
 			left = fmt.Sprint(pages, " pages in the page cache")
 		}
-		if time.Now().After(deadline) {
+		if r.hurried && time.Since(began) > hurriedTimeout {
+			r.report.AddFigure("sleeps after which a node kept the files open", "sleep", 1)
+			_, err := machine.Evict(r.local.Paths(s.id))
+			return err
+		} else if time.Since(began) > settleTimeout {
 			return fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, settleTimeout, left)
 		}
 		if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {

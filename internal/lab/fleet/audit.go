@@ -30,7 +30,7 @@ func (p *player) inherit(ctx context.Context) (last *Record) {
 	if !slices.Contains(doom.hosts, ward) {
 		return nil
 	}
-	p.stage(ctx, "copy a doomed machine's record", p.times.lastStorm().Start, func(ctx context.Context) (err error) {
+	p.stage(ctx, "copy a doomed machine's record", p.times.lastStorm().Start.Add(-p.times.Lull/4), func(ctx context.Context) (err error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			var r Record
 			if r, err = p.fetchRecord(ctx, ward); err != nil {
@@ -65,16 +65,22 @@ func (p *player) fetchRecord(ctx context.Context, host string) (Record, error) {
 }
 
 // audit checks the stacks and the apps of this machine, and of one that was destroyed.
-func (p *player) audit(ctx context.Context, hosts []string, stacks []bench.Kept) {
-	t, doom := p.times, p.times.doom()
-	end := t.loadEnd().Add(t.Audit)
+func (p *player) audit(ctx context.Context, hosts []string, awaitLoad func()) {
+	t, stacks := p.times, p.part.Stacks()
 	wait.For(ctx, time.Until(t.loadEnd()))
-	var both sync.WaitGroup
-	defer both.Wait()
-	both.Go(func() {
-		p.stage(ctx, auditSeries, end, func(ctx context.Context) error { return p.part.Audit(ctx, auditSeries, stacks) })
-	})
-	p.stage(ctx, "repair", end, func(ctx context.Context) error {
+	var repairing sync.WaitGroup
+	repairing.Go(func() { p.awaitRepair(ctx, hosts) })
+	p.stage(ctx, auditSeries, t.loadEnd().Add(t.Audit), func(ctx context.Context) error { return p.part.Audit(ctx, auditSeries, stacks) })
+	awaitLoad()
+	wait.For(ctx, time.Until(t.loadEnd().Add(2*t.Calm))) // for other machines' first audits, which expect images
+	p.prepareReboot(ctx)                                 // on time, as the others' audits need it
+	repairing.Wait()
+	p.stage(ctx, "audit through each replica", t.end(), func(ctx context.Context) error { return p.auditReplicas(ctx, stacks) })
+}
+
+func (p *player) awaitRepair(ctx context.Context, hosts []string) {
+	t, doom := p.times, p.times.doom()
+	p.stage(ctx, "repair", t.loadEnd().Add(t.Audit), func(ctx context.Context) error {
 		for _, host := range hosts {
 			health, err := AwaitRepair(ctx, p.api, p.prefix(host), repairPoll, p.progress)
 			p.count("apps listed at the end", health.Apps)

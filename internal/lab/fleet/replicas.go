@@ -41,13 +41,6 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 		}
 	}
 	p.count(stacksDue, len(checks))
-	var calls errgroup.Group
-	for _, n := range p.Nodes {
-		calls.Go(func() error { return p.api.PrepareReboot(ctx, n.Name, io.Discard) })
-	}
-	if err := calls.Wait(); err != nil { // its later sleeps are stops all the same
-		fmt.Fprintln(p.progress, "prepare for a reboot:", err)
-	}
 
 	var audits errgroup.Group
 	var mu sync.Mutex
@@ -74,6 +67,16 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 		failures = errors.Join(failures, p.tryAudit(ctx, stacks[0], checks[stacks[0].Name]))
 	}
 	return failures
+}
+
+func (p *player) prepareReboot(ctx context.Context) {
+	var calls errgroup.Group
+	for _, n := range p.Nodes {
+		calls.Go(func() error { return p.api.PrepareReboot(ctx, n.Name, io.Discard) })
+	}
+	if err := calls.Wait(); err != nil { // its later sleeps are stops all the same
+		fmt.Fprintln(p.progress, "prepare for a reboot:", err)
+	}
 }
 
 // tryAudit shows that the audit can fail: it takes a row from a stack that has been audited, and audits it again.
@@ -126,7 +129,7 @@ func (p *player) checkAt(ctx context.Context, name, node string, check func(cont
 	}
 	status, err := p.api.Status(ctx, name)
 	if origin := status.Details[app.DB].Origin; err == nil && (status.Owner != node || origin != "cold") {
-		return fmt.Errorf("the database did not boot there: it is %q on %s", origin, status.Owner)
+		err = fmt.Errorf("the database did not boot there: it is %q on %s", origin, status.Owner)
 	}
 	return errors.Join(err, p.api.Sleep(ctx, name))
 }

@@ -201,14 +201,11 @@ func (p *player) finish(ctx context.Context, awaitLoad func()) {
 	}
 	if len(t.Destroy) > 0 {
 		p.blow(ctx, t.lastStorm())
+		p.part.Revive(ctx, "boots of the stacks that died awake, all at once", t.lastStorm().Doom)
 	}
 	wait.For(ctx, time.Until(t.loadEnd().Add(-t.Lull/2))) // for other machines' last wakes
 	p.stage(ctx, "sleep before the audit", t.loadEnd().Add(t.Audit/2), p.part.Sleep)
-	stacks := p.part.Stacks()
-	p.audit(ctx, hosts, stacks)
-	awaitLoad()
-	wait.For(ctx, time.Until(t.loadEnd().Add(2*t.Calm))) // for other machines' first audits, which expect images
-	p.stage(ctx, "audit through each replica", t.end(), func(ctx context.Context) error { return p.auditReplicas(ctx, stacks) })
+	p.audit(ctx, hosts, awaitLoad)
 }
 
 // join waits for every node, and after its time only for most: some machine of a thousand never starts.
