@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/lab/bench"
 	"tidewell/internal/wait"
 )
 
