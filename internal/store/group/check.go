@@ -72,12 +72,13 @@ func (h *checkHeap) Pop() any {
 type checks struct {
 	host *Host
 
-	mu      sync.Mutex
-	pending map[ID]*check
-	waiting checkHeap
-	lives   map[peer.ID]uint64 // the latest that each node has named
-	wakeAt  time.Time
-	cancel  func()
+	mu         sync.Mutex
+	pending    map[ID]*check
+	waiting    checkHeap
+	lives      map[peer.ID]uint64    // the latest that each node has named
+	unanswered map[peer.ID]time.Time // when any group last asked a node that has left it
+	wakeAt     time.Time
+	cancel     func()
 }
 
 func (cs *checks) count() int {
@@ -167,7 +168,14 @@ func (cs *checks) run() {
 			cs.wake(now.Add(max(c.dueAt.Sub(now), checkInterval)))
 			break
 		}
+		if c.dueAt = cs.leaveToOthers(c, now); c.dueAt.After(now) {
+			heap.Fix(&cs.waiting, 0)
+			continue
+		}
 		heap.Pop(&cs.waiting)
+		for node := range c.farewell {
+			cs.unanswered[node] = now
+		}
 		c.running, c.again = true, false
 		farewell := slices.Sorted(maps.Keys(c.farewell))
 		begins = append(begins, func() { cs.begin(cs.host.find(c.id), farewell) })
@@ -176,6 +184,25 @@ func (cs *checks) run() {
 	for _, begin := range begins {
 		begin()
 	}
+}
+
+// leaveToOthers returns when a check that is due must begin. One with only farewells left waits
+// while other groups' questions to those nodes go unanswered, so a dead node costs the same however many it has left.
+func (cs *checks) leaveToOthers(c *check, now time.Time) time.Time {
+	if c.delay <= maxCheckDelay {
+		return now
+	}
+	wait := c.delay
+	for node, since := range c.farewell {
+		age := now.Sub(cs.unanswered[node])
+		if wait = min(wait, c.delay-age, farewellPatience-now.Sub(since)); age < answerTimeout {
+			wait = min(wait, answerTimeout) // the answer may yet come
+		}
+	}
+	if wait > answerTimeout {
+		c.delay = min(2*c.delay, maxFarewellDelay)
+	}
+	return now.Add(wait)
 }
 
 // begin asks the members, and the nodes that have left, about their replicas.
@@ -222,7 +249,11 @@ func (cs *checks) end(id ID, settled bool, got reports) {
 	now := cs.host.opts.Scheduler.Now()
 	c := cs.pending[id]
 	maps.DeleteFunc(c.farewell, func(node peer.ID, since time.Time) bool {
-		return got.answered(node) || now.Sub(since) > farewellPatience
+		over := got.answered(node) || now.Sub(since) > farewellPatience
+		if over {
+			delete(cs.unanswered, node)
+		}
+		return over
 	})
 	switch {
 	case settled && !c.again && len(c.farewell) == 0:

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
@@ -57,7 +58,7 @@ func NewHost(opts Options) (*Host, error) {
 	h.crampedTurn = make(chan struct{}, 1)
 	h.forksChanged = make(chan struct{}, 1)
 	h.surveys = surveys{host: h, open: map[uint64]*survey{}, lastRound: opts.Seed >> 1}
-	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}}
+	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}, unanswered: map[peer.ID]time.Time{}}
 	if err := h.scan(); err != nil {
 		h.cancel()
 		return nil, fmt.Errorf("list groups: %w", err)

@@ -175,3 +175,27 @@ func TestDestroyReachesAReplicaThatWasAway(t *testing.T) {
 		require.Error(t, c.host(1).Create(c.ctx(), testGroup, []peer.ID{1, 2, 3}))
 	})
 }
+
+func TestGroupsShareOneQuestionAfterANodeThatHasLeft(t *testing.T) {
+	const groups = 50
+	inCluster(t, 3, func(c *cluster) {
+		id := func(i int) group.ID { return group.ID(fmt.Sprint("app-test.", i)) }
+		for i := range groups {
+			require.NoError(t, c.host(1).Create(c.ctx(), id(i), []peer.ID{1, 2, 3}))
+		}
+		c.requireDormant()
+		c.isolate(3, true)
+		for i := range groups {
+			require.NoError(t, c.host(1).Destroy(c.ctx(), id(i)))
+		}
+		time.Sleep(time.Hour)
+		before := c.messages.Load()
+		time.Sleep(time.Hour)
+		require.Less(t, c.messages.Load()-before, int64(200), "two nodes ask 12 times, in 4 messages")
+
+		c.isolate(3, false)
+		time.Sleep(6 * time.Minute)
+		require.Empty(t, c.host(3).List())
+		c.requireDormant()
+	})
+}
