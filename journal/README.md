@@ -145,7 +145,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [earlier-node-removes-domain](bugs/open/earlier-node-removes-domain.md) | B | A node of an earlier release that returns to an upgraded cluster, with no restart or after a week, or joins as the upgrade ends, can remove a domain that its app goes on serving | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
@@ -310,6 +309,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
 | [durable-switch-empties-cache](bugs/fixed/durable-switch-empties-cache.md) | B | A deploy that makes a cache durable empties it, and succeeds, if the disk is short or the installed Redis is an earlier one. | fixed |
+| [earlier-node-removes-domain](bugs/fixed/earlier-node-removes-domain.md) | B | A node of an earlier release that got back into an upgraded cluster could remove a domain that its app went on serving | fixed |
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
