@@ -224,7 +224,7 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 	if err != nil {
 		return Sealed{}, "", err
 	}
-	links := network.links.NewSave()
+	links := network.links.NewSave(in.heldPorts()...)
 	defer links.Close()
 	var mu sync.Mutex
 	try, giveUp := context.WithCancel(ctx)
@@ -281,7 +281,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		External:    external,
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
-		MaySwap:     proc.cell.MaySwap(),
+		HasLostName: proc.net.box.HasLostName,
 
 		IgnoresStartTimes: name == app.Cache, // Redis reads its stat file for its size
 	})
