@@ -107,9 +107,13 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	if q.memoryIsShort {
 		return nil, false
 	}
+	st.forecast.Layers = p.image
 	advice := st.forecast.Fault(p.watch.age(), position, st.lacking(), q.Prices)
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
+	}
+	if advice.Skeleton.Size() > 0 {
+		p.tasks.Go(func() { s.installSkeleton(advice.Skeleton, at) })
 	}
 	if advice.Window.Size() > 0 && !slices.ContainsFunc(st.forecast.unreadable, advice.Window.Overlaps) {
 		w = &window{Range: advice.Window}
@@ -136,7 +140,7 @@ func (f *forecast) end(w *window) {
 
 // pagesIn returns the pages that lie at the positions, of those that the space sees there.
 func (p *Pager) pagesIn(positions policy.Range, at place) (ranges []pageRange) {
-	runs, room := p.runsOf(at.store), uint64(image.MaxReadPages) // equal pages may share a block
+	runs, room := p.runsOf(at.store), uint64(max(image.MaxReadPages, positions.Size())) // equal pages may share a block
 	for _, r := range runs[sort.Search(len(runs), func(i int) bool { return runs[i].positions().End > positions.Start }):] {
 		if r.position >= positions.End {
 			break
@@ -185,4 +189,17 @@ func (s *space) installRest(class pace.Class, at place) {
 	if err := p.stream(class, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 	}
+}
+
+// installSkeleton loads the packed pages at the positions. What cannot be read stays pending.
+func (s *space) installSkeleton(positions policy.Range, at place) {
+	var wants []image.Want
+	for _, r := range s.pager.pagesIn(positions, at) {
+		for e := range at.store.pending(r) {
+			for part := range s.pager.image.Packed(e) {
+				wants = append(wants, image.Want{Extent: part})
+			}
+		}
+	}
+	_ = s.pager.streamWants(pace.Likely, s, at.object, wants, nil)
 }

@@ -21,12 +21,15 @@ func (s *space) loadShared() error {
 
 // stream is load in large reads, on many cores. The process may be running.
 func (p *Pager) stream(class pace.Class, s *space, o *object, r pageRange) error {
-	wants := s.storeOf(o).appendWants(nil, r, 0)
 	var booking *pace.Booking
 	if class < pace.Load { // the background takes its time
 		booking = p.opts.Pace.BookLoad(p.sizeOf(s.storeOf(o).pendingIn(r)))
 		defer booking.End()
 	}
+	return p.streamWants(class, s, o, s.storeOf(o).appendWants(nil, r, 0), booking)
+}
+
+func (p *Pager) streamWants(class pace.Class, s *space, o *object, wants []image.Want, booking *pace.Booking) error {
 	return p.image.Load(p.ctx, class, wants, func(_ int, page uint64, content []byte) error {
 		p.opts.Pace.TakeMemory(p.ctx, class, p.opts.Stack, int64(len(content)))
 		defer booking.Took(len(content))

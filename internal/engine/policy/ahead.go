@@ -51,7 +51,9 @@ func Around(position, size int) Range {
 type Advice struct {
 	// Window is empty, or holds that page. The fault's own read brings it.
 	Window Range
-	Rest   Rest
+	// Skeleton is empty, or a range whose packed pages are to be loaded while the process goes on.
+	Skeleton Range
+	Rest     Rest
 }
 
 // Rest says whether to load all that the process lacks. It is advised once.
@@ -75,25 +77,46 @@ const (
 //
 // The zero value is ready. It is not safe for concurrent use.
 type Forecast struct {
+	Layers Layers // nil if no page is known to be of the skeleton
+
 	last   time.Duration
 	faults int // of this burst
-	ranges map[Range]tally
+	ranges map[area]tally
 	recent [recentFaults]Range // what they brought
 
 	lost, lostAwake float64 // by the faults of this burst; by those since the wake has settled
 	advised         Rest
 }
 
+// area is the pages of a range that are of the skeleton, or the others.
+type area struct {
+	Range
+	packed bool
+}
+
 // tally counts the faults in a range, and in its busiest quarter, which says nothing about the other three.
-type tally struct{ all, worst int }
+type tally struct {
+	all, worst int
+	cost       float64 // of its skeleton, once known
+	bought     bool
+}
+
+// spread also leaves out one fault, which may be there by chance.
+func (t tally) spread() int { return t.all - t.worst - 1 }
 
 // Fault notes a fault at a position, that long after the wake. The process lacks that many pages.
 func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > p.pause {
-		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[Range]tally{}, [recentFaults]Range{}
+		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[area]tally{}, [recentFaults]Range{}
 	}
 	f.faults, f.last = f.faults+1, at
-	toCome, densities := min(max(float64(f.faults)/routineFaults, 1), horizon), f.count(position)
+	packed := f.Layers != nil && f.Layers.IsPacked(position)
+	toCome, densities := min(max(float64(f.faults)/routineFaults, 1), horizon), f.count(position, packed)
+	coming, spent := packed && f.isBought(position), 0.0
+	if packed && !coming && p.roomForAll && f.advised < Now {
+		a.Skeleton, spent = f.buySkeleton(position, toCome, p)
+		coming = spent > 0
+	}
 	size, scans := p.free, false
 	for _, r := range f.recent {
 		if r.Size() > 0 && r.Start-scanGap <= position && position < r.End+scanGap {
@@ -101,7 +124,7 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 		}
 	}
 	for i, window := range windowSizes {
-		if toCome*slices.Max(densities[i:])*p.fault >= p.page+p.install {
+		if !coming && toCome*slices.Max(densities[i:])*p.fault >= p.page+p.install {
 			size = max(size, window)
 		}
 	}
@@ -117,7 +140,7 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 	if scans {
 		loss *= horizon
 	}
-	f.lost += loss
+	f.lost += loss + spent/streamCores
 	switch {
 	case !p.roomForAll:
 	case f.advised < Now && f.faults > routineFaults && f.lost >= float64(lacking)*p.streamed:
@@ -129,14 +152,13 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 }
 
 // count books a fault on the ranges of 4, 16, 64 and more pages that hold it, and returns the faults per page of each.
-// It leaves out one, which may be there by chance.
-func (f *Forecast) count(position int) (densities [rangeSizes]float64) {
+func (f *Forecast) count(position int, packed bool) (densities [rangeSizes]float64) {
 	quarter := 1
 	for i := range densities {
-		r := Around(position, 4<<(2*i))
+		r := area{Around(position, 4<<(2*i)), packed}
 		t := f.ranges[r]
-		t = tally{t.all + 1, max(t.worst, quarter)}
-		f.ranges[r], quarter, densities[i] = t, t.all, float64(t.all-t.worst-1)/float64(r.Size())
+		t.all, t.worst = t.all+1, max(t.worst, quarter)
+		f.ranges[r], quarter, densities[i] = t, t.all, float64(t.spread())/float64(r.Size())
 	}
 	return densities
 }

@@ -14,6 +14,8 @@ const (
 	installMicros = 5
 	// streamCores is how many idle processors a stream counts on.
 	streamCores = 4
+	// largeReadGain is how much cheaper a page is with many reads under way. The node takes its price from all reads, and a chain has one.
+	largeReadGain = 4
 	// latencyMicros is how long a read takes beyond the disk's own time for it, when nothing is in its way.
 	latencyMicros = 150
 	// mostScarcity bounds how much longer a pause must be when the processors are short.
