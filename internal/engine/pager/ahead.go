@@ -201,5 +201,6 @@ func (s *space) installSkeleton(positions policy.Range, at place) {
 			}
 		}
 	}
-	_ = s.pager.streamWants(pace.Likely, s, at.object, wants, nil)
+	// It is brief, and a request is about to wait for it, so it passes the streams at the disk.
+	_ = s.pager.image.Load(s.pager.ctx, pace.WorkingSet, wants, s.putter(pace.Likely, at.object, nil))
 }

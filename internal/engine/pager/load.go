@@ -26,15 +26,17 @@ func (p *Pager) stream(class pace.Class, s *space, o *object, r pageRange) error
 		booking = p.opts.Pace.BookLoad(p.sizeOf(s.storeOf(o).pendingIn(r)))
 		defer booking.End()
 	}
-	return p.streamWants(class, s, o, s.storeOf(o).appendWants(nil, r, 0), booking)
+	return p.image.Load(p.ctx, class, s.storeOf(o).appendWants(nil, r, 0), s.putter(class, o, booking))
 }
 
-func (p *Pager) streamWants(class pace.Class, s *space, o *object, wants []image.Want, booking *pace.Booking) error {
-	return p.image.Load(p.ctx, class, wants, func(_ int, page uint64, content []byte) error {
+// putter installs what a load brings, with memory that is taken in that class.
+func (s *space) putter(class pace.Class, o *object, booking *pace.Booking) image.Put {
+	return func(_ int, page uint64, content []byte) error {
+		p := s.pager
 		p.opts.Pace.TakeMemory(p.ctx, class, p.opts.Stack, int64(len(content)))
 		defer booking.Took(len(content))
 		return persist(p.ctx, func() error { return s.install(o, page, content) })
-	})
+	}
 }
 
 // load copies the pending pages of r into s. They belong to o, or to its private memory if o is nil.
