@@ -108,7 +108,7 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 		return nil, false
 	}
 	st.forecast.Layers = p.image
-	advice := st.forecast.Fault(p.watch.age(), position, st.lacking(), q.Prices)
+	advice := st.forecast.Fault(p.watch.age(), at.page, position, st.lacking(), q.Prices)
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
 	}

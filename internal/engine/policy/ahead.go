@@ -47,6 +47,12 @@ func Around(position, size int) Range {
 	return Range{position - position%size, position - position%size + size}
 }
 
+// windowAt is aligned in memory, as an allocator's chunks are.
+func windowAt(page uint64, position, size int) Range {
+	start := position - int(page%uint64(size))
+	return Range{max(start, 0), start + size}
+}
+
 // Advice says what to bring besides a fault's page.
 type Advice struct {
 	// Window is empty, or holds that page. The fault's own read brings it.
@@ -83,6 +89,7 @@ type Forecast struct {
 	faults int // of this burst
 	ranges map[area]tally
 	recent [recentFaults]Range // what they brought
+	chunks chunks
 
 	lost, lostAwake float64 // by the faults of this burst; by those since the wake has settled
 	advised         Rest
@@ -104,10 +111,11 @@ type tally struct {
 // spread also leaves out one fault, which may be there by chance.
 func (t tally) spread() int { return t.all - t.worst - 1 }
 
-// Fault notes a fault at a position, that long after the wake. The process lacks that many pages.
-func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a Advice) {
+// Fault notes a fault on a page, which lies at a position, that long after the wake. The process lacks that many pages.
+func (f *Forecast) Fault(at time.Duration, page uint64, position, lacking int, p Prices) (a Advice) {
 	if f.faults == 0 || at-f.last > p.pause {
 		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[area]tally{}, [recentFaults]Range{}
+		f.chunks = chunks{}
 	}
 	f.faults, f.last = f.faults+1, at
 	packed := f.Layers != nil && f.Layers.IsPacked(position)
@@ -128,10 +136,13 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 			size = max(size, window)
 		}
 	}
-	if size > 0 {
-		a.Window = Around(position, size)
+	if f.chunks.isWorthBringing(page) {
+		size = image.WindowPages
 	}
-	f.recent[f.faults%recentFaults] = Around(position, max(size, 1))
+	if size > 0 {
+		a.Window = windowAt(page, position, size)
+	}
+	f.recent[f.faults%recentFaults] = windowAt(page, position, max(size, 1))
 
 	loss := (p.fault + float64(size)*(p.page+p.install)) * p.crowd // each of a crowd waits for the faults of all
 	if at > Settled {

@@ -29,7 +29,7 @@ func follow(prices Prices, gap time.Duration, touches []int) (o outcome) {
 			continue
 		}
 		o.faults++
-		advice := f.Fault(time.Duration(o.faults)*gap, position, heapPages-o.installed, prices)
+		advice := f.Fault(time.Duration(o.faults)*gap, uint64(position), position, heapPages-o.installed, prices)
 		if advice.Rest != NotYet {
 			advice.Window = Range{0, heapPages}
 		}
@@ -92,7 +92,7 @@ func TestACrowdHasAllInstalledAfterFewFaults(t *testing.T) {
 func TestNoMoreIsInstalledAtOnceThanThereIsRoomFor(t *testing.T) {
 	var f Forecast
 	for position := range heapPages / 8 {
-		advice := f.Fault(2*Settled, position, heapPages, PricesAt((*pace.Scheduler)(nil).Prices(), 1, false))
+		advice := f.Fault(2*Settled, uint64(position), position, heapPages, PricesAt((*pace.Scheduler)(nil).Prices(), 1, false))
 		require.LessOrEqual(t, advice.Window.Size(), 64)
 		require.Equal(t, NotYet, advice.Rest)
 	}

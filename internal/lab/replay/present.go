@@ -71,7 +71,7 @@ func (p *present) fault(f fault) {
 	if p.forecasts[key] == nil {
 		p.forecasts[key] = new(policy.Forecast)
 	}
-	advice := p.forecasts[key].Fault(time.Duration(f.now*1000), f.position, f.m.Pages(), f.prices())
+	advice := p.forecasts[key].Fault(time.Duration(f.now*1000), f.Page, f.position, f.m.Pages(), f.prices())
 	p.note(f.wake, f.Memory, f.Page, f.serve(policy.ObjectPages(uint64(f.Offset)), advice.Window))
 	f.installBeside(advice.Window)
 	if advice.Rest == policy.Now {
