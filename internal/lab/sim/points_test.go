@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/chaos/check"
 	record "tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
@@ -160,4 +161,46 @@ func TestPointsFollowWritesAndSleepsAndExpireWithoutAWake(t *testing.T) {
 	require.Empty(t, out.failures)
 	all := []app.Cause{app.AtSleep, app.BeforeDeploy, app.AfterWrites}
 	require.Equal(t, [][]app.Cause{all[:2], all, all, all[2:]}, causes)
+}
+
+// The simulation has one clock, so the home's is made wrong by what the others answer.
+func TestAMarkExpiresOnlyByTheClocksOfAMajority(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stopped, silent []peer.ID
+		stays           bool
+	}{
+		"the home is ahead":            {stopped: []peer.ID{2, 3}, stays: true},
+		"one says so, and one is mute": {stopped: []peer.ID{2}, silent: []peer.ID{3}, stays: true},
+		"another is behind":            {stopped: []peer.ID{2}},
+	} {
+		out := scenario{run: func(t *testing.T, w *sim.World) int {
+			l := newLifeCycleRun(t, w, 3)
+			defer l.stop()
+			home, began := l.Node(1).Process(), time.Now()
+			answer := func(nodes []peer.ID, err error) {
+				for _, node := range nodes {
+					peer.Handle(managerOf(l.Node(node).Process()).Peers, "stack.clock", func(context.Context, peer.ID, struct{}) (int64, error) {
+						return began.UnixMilli(), err
+					})
+				}
+			}
+			answer(test.stopped, nil)
+			answer(test.silent, peer.ErrUnreachable)
+			release := func(app.Release) (app.Release, error) {
+				return app.Release{Idle: time.Second, History: time.Minute}, nil
+			}
+			_, err := verb.Deploy(home.Ctx, managerOf(home), stackID, release, verb.DeployOptions{NoStart: true})
+			for i := 0; i < 3 && err == nil; i++ {
+				_, err = verb.Mark(home.Ctx, managerOf(home), stackID, app.Marked, fmt.Sprint("mark", i))
+				l.Sleep(2 * time.Minute)
+			}
+			state, _ := managerOf(home).Peek(stackID)
+			if _, missing := state.History.Find(app.Moment{Label: "mark0"}); err != nil || (missing == nil) != test.stays {
+				l.Failf("the points are %v, after the error %v", state.History.Points, err)
+			}
+			return 0
+		}}.once(t, 1)
+		require.Empty(t, out.failures, name)
+	}
 }

@@ -51,6 +51,8 @@ type Epoch struct {
 	stopping   atomic.Bool // the save that is under way stops the parts
 	pointIsDue atomic.Bool // followWrites runs
 
+	clockLead atomic.Int64 // a time.Duration, as checkClock last found it
+
 	mu        sync.Mutex    // guards the fields below
 	instance  Instance      // nil until something must run
 	resealing chan struct{} // closed once a save that found no instance is undone

@@ -3,6 +3,7 @@ package epoch
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"tidewell/internal/app"
@@ -73,7 +74,7 @@ func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error
 	}
 	var committed <-chan error
 	propose := func() {
-		edit.Add.UnixMS = time.Now().UnixMilli()
+		edit.Add.UnixMS = e.now().UnixMilli()
 		committed = e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
 	}
 	if files := e.mounts[app.Web].get(); files != nil {
@@ -95,7 +96,11 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 		return nil, err
 	}
 	var edit ledger.Edit
-	state, now := e.State(), time.Now()
+	var now time.Time // by which no point is old
+	if e.checkClock(cause) {
+		now = e.now()
+	}
+	state := e.State()
 	release, deployed := state.Release()
 	points, room := state.History.Points, e.node.HistoryRoom(state)
 	excess := len(points)
@@ -110,7 +115,7 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 			return nil, err
 		}
 		if cause != "" {
-			edit.Add = ledger.Point{UnixMS: now.UnixMilli(), Cause: cause, Label: label}
+			edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}
 		}
 	}
 	if excess == 0 && edit.Add.Cause == "" && !state.HistoryNeedsEdit(now, room) {
@@ -121,6 +126,24 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	}
 	edit.Forget = append(edit.Forget, ledger.Outlived(points[excess:], now, release.KeepsHistoryFor())...)
 	return &edit, refusal
+}
+
+// now is the time for points.
+func (e *Epoch) now() time.Time { return time.Now().Add(-time.Duration(e.clockLead.Load())) }
+
+// checkClock keeps one node's wrong clock from dropping points. It asks the others only if the time matters or looks wrong.
+func (e *Epoch) checkClock(cause app.Cause) (confirmed bool) {
+	state, now := e.State(), e.now()
+	release, _ := state.Release()
+	if cause == "" && !state.HistoryNeedsEdit(now, math.MaxInt64) {
+		return false
+	}
+	if e.clockLead.Load() == 0 && !now.Before(state.History.Newest().Time()) && len(ledger.Outlived(state.History.Points, now, release.KeepsHistoryFor())) == 0 {
+		return false
+	}
+	lead, known := e.node.ClockLead()
+	e.clockLead.Store(int64(lead))
+	return known
 }
 
 // editAtSeal rides on the seal's record. A sleep does without a point that cannot be made.

@@ -73,9 +73,9 @@ func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewin
 	return err
 }
 
-func (r Rewind) record(used []app.Part) ledger.Record {
+func (r Rewind) record(used []app.Part, now time.Time) ledger.Record {
 	return ledger.Record{
 		Kind: ledger.KindSeal, Seal: ledger.Seal{Used: used}, Release: r.Release,
-		Rewind: ledger.Rewind{To: r.To, UnixMS: time.Now().UnixMilli()},
+		Rewind: ledger.Rewind{To: r.To, UnixMS: now.UnixMilli()},
 	}
 }

@@ -106,7 +106,7 @@ func (e *Epoch) Seal() error {
 
 func (e *Epoch) sealRecord(seal ledger.Seal) ledger.Record {
 	if e.draft.rewind != nil {
-		return e.draft.rewind.record(e.Before.Used)
+		return e.draft.rewind.record(e.Before.Used, e.now())
 	}
 	return ledger.Record{Kind: ledger.KindSeal, Seal: seal, History: e.editAtSeal()}
 }

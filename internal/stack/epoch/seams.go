@@ -70,6 +70,8 @@ type Node interface {
 	DiskFree() int64
 	// HistoryRoom returns what the points may take.
 	HistoryRoom(ledger.State) int64
+	// ClockLead asks the other replicas how far this node's clock is ahead.
+	ClockLead() (lead time.Duration, known bool)
 	// IsAlone reports whether no other replica could take the stack.
 	IsAlone() bool
 	// Visits returns how many the epoch has let in, and how many are inside, as of one instant.
