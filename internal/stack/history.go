@@ -1,7 +1,6 @@
 package stack
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -30,8 +29,7 @@ func (v Visit) PlanRewind(plan epoch.Rewind) (withdraw func() bool, _ error) {
 
 // HistoryRoom returns what a stack's points may take beyond the present. It shrinks well before a disk would refuse a write.
 func (m *Manager) HistoryRoom(id app.ID, state ledger.State) int64 {
-	release, _ := state.Release()
-	room := cmp.Or(release.Limits.DiskBytes, app.DefaultDiskBytes)
+	room := state.LargestDiskBytes()
 	if m.DiskFree == nil {
 		return room
 	}

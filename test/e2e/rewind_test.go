@@ -13,7 +13,9 @@ import (
 )
 
 func TestHistory(t *testing.T) {
-	runTogether(t, map[string]scenario{"rewind": rewindAndUndo, "room": historyKeepsToItsRoom, "unborn": rewindToBeforeTheFirstBoot})
+	runTogether(t, map[string]scenario{
+		"rewind": rewindAndUndo, "room": historyKeepsToItsRoom, "unborn": rewindToBeforeTheFirstBoot, "grown": rewindPastARaisedDiskLimit,
+	})
 }
 
 func pointsOf(t *testing.T, c *harness.Cluster, name string) (names []string) {
@@ -80,4 +82,16 @@ func rewindToBeforeTheFirstBoot(t *testing.T, c *harness.Cluster, name string) {
 	c.SQL(name, "CREATE TABLE once ()")
 	c.Tidewell("rewind", name, "--to", "empty", "--yes")
 	c.SQL(name, "CREATE TABLE once ()")
+}
+
+func rewindPastARaisedDiskLimit(t *testing.T, c *harness.Cluster, name string) {
+	folder := siteFolder(t, nil)
+	c.Deploy(name, folder, "--disk", "128M", "--no-start")
+	c.Tidewell("mark", name, "small")
+	c.Deploy(name, folder, "--disk", "1G", "--no-start")
+	c.Tidewell("run", name, "sh", "-c", "yes | head -c 130M >/data/file")
+	_, undo, _ := strings.Cut(c.Tidewell("rewind", name, "--to", "small", "--yes"), "To undo that: tidewell ")
+	c.Sleep(name)
+	c.Tidewell(strings.Fields(undo + " --yes")...)
+	require.Equal(t, "130M\t/data/file", c.Tidewell("run", name, "--", "du", "-h", "--apparent-size", "/data/file"))
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,6 +95,18 @@ func (s State) FindRelease(version int) (app.Release, bool) {
 		}
 	}
 	return app.Release{}, false
+}
+
+// LargestDiskBytes is the highest limit since the oldest point, so that going back to a lower one does not drop the way forward.
+func (s State) LargestDiskBytes() int64 {
+	current, _ := s.Release()
+	largest := cmp.Or(current.Limits.DiskBytes, app.DefaultDiskBytes)
+	for _, release := range s.AllReleases() {
+		if len(s.History.Points) > 0 && release.Version >= s.History.Points[0].Version {
+			largest = max(largest, cmp.Or(release.Limits.DiskBytes, app.DefaultDiskBytes))
+		}
+	}
+	return largest
 }
 
 // Newest is zero if there is no point.
