@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type Options struct {
 	HeapMB      int           `name:"heap-mb" help:"More stamped memory for each app, beside its 16 MB."`
 	DBMB        int           `name:"db-mb" help:"The size of one more table in each database, of which every read verifies a row."`
 	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
+	// Varied is off because it adds four apps, which short runs have no time for. Turn it on for long ones: see journal/runs/mid-round-check.md.
+	Varied bool `help:"Add slow requests, uploads, long WebSockets, three stacks with jobs, and a static site."`
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 }
@@ -70,20 +73,25 @@ type Load interface {
 	Drain(ctx context.Context, node string)
 	// LetFill waits for a fill of the volumes, if a long run of them has been cut off.
 	LetFill(ctx context.Context)
+	// Press calls a stack without a rest until ctx ends, and Flood does so far more often than its app can answer.
+	Press(ctx context.Context, random *rand.Rand, stack string)
+	Flood(ctx context.Context, random *rand.Rand, stack string)
 }
 
 // driver is all the clients of one run.
 type driver struct {
-	opts   Options
-	nodes  []*entrance
-	domain string
-	stacks []*stack
-	busy   []*stack // all but the resting ones, which get no sessions, sleeps, deploys or schedules
-	names  []string // of the stacks
-	code   *client.Code
-	record *history.Writer
-	web    *http.Client
-	lastID atomic.Int64
+	opts             Options
+	nodes            []*entrance
+	domain           string
+	stacks           []*stack
+	busy             []*stack // all but the resting ones, which get no sessions, sleeps, deploys or schedules
+	resting, working []*stack
+	site             *stack   // nil unless the load is varied; it is none of the stacks
+	names            []string // of the stacks
+	code             *client.Code
+	record           *history.Writer
+	web              *http.Client
+	lastID           atomic.Int64
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
 	// missedFills counts the fills since the last that was answered.
@@ -95,6 +103,8 @@ type driver struct {
 func (d *driver) Stacks() []string { return d.names }
 
 func (d *driver) Busy() []string { return d.names[:len(d.busy)] }
+
+func (d *driver) stack(name string) *stack { return d.stacks[slices.Index(d.names, name)] }
 
 func (d *driver) drains() bool { return len(d.nodes) > 3 && !d.opts.NoDrains }
 
@@ -144,7 +154,7 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	for _, n := range cluster.Nodes {
 		d.nodes = append(d.nodes, &entrance{n, client.New(n.API, cluster.Token)})
 	}
-	bundle, err := d.upload(ctx)
+	bundle, err := d.nodes[0].upload(ctx, func(dir string) error { return d.writeApp(ctx, filepath.Join(dir, witness.Program)) })
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +166,13 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 	}
 	header := history.Header{Version: history.Version, Seed: opts.Seed, DurableCaches: opts.Durable}
 	deploys, ctx := errgroup.WithContext(ctx)
-	for rank := range opts.Stacks + opts.Resting {
+	visited := opts.Stacks + opts.Resting
+	count := visited
+	if opts.Varied {
+		count, d.site = visited+workingStacks, &stack{name: fmt.Sprintf("chaos-%d-site", opts.Seed)}
+		deploys.Go(func() error { return d.publish(ctx, d.nodes[0]) })
+	}
+	for rank := range count {
 		s := &stack{name: fmt.Sprintf("chaos-%d-%d", opts.Seed, rank), rank: rank, logged: map[witness.Arrival]bool{}}
 		d.stacks, d.names = append(d.stacks, s), append(d.names, s.name)
 		change := client.Change{Code: d.code, Idle: &opts.Idle, Home: homes[(opts.Seed+uint64(rank))%uint64(len(homes))].Name}
@@ -181,29 +197,34 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			return d.deploy(ctx, d.nodes[0], s, change)
 		})
 	}
-	d.busy, header.Stacks = d.stacks[:opts.Stacks], d.names
+	d.busy, d.resting, d.working = d.stacks[:opts.Stacks], d.stacks[opts.Stacks:visited], d.stacks[visited:]
+	header.Stacks, header.Working = d.names, d.names[visited:]
 	record.Add(history.Entry{Header: &header})
 	return d, deploys.Wait()
 }
 
-func (d *driver) upload(ctx context.Context) (bundle string, err error) {
+// upload sends the node a folder that fill has filled.
+func (e *entrance) upload(ctx context.Context, fill func(dir string) error) (bundle string, err error) {
 	dir, err := os.MkdirTemp("", "tidelab-chaos")
 	if err != nil {
 		return "", fmt.Errorf("make the test app's folder: %w", err)
 	}
 	defer os.RemoveAll(dir)
-	path := filepath.Join(dir, witness.Program)
-	if d.opts.App == "" {
-		err = witness.Build(ctx, path)
-	} else if program, readErr := os.ReadFile(d.opts.App); readErr != nil {
-		err = readErr
-	} else {
-		err = os.WriteFile(path, program, 0o755)
-	}
-	if err != nil {
+	if err := fill(dir); err != nil {
 		return "", err
 	}
-	return d.nodes[0].api.UploadFolder(ctx, dir, nil, nil)
+	return e.api.UploadFolder(ctx, dir, nil, nil)
+}
+
+func (d *driver) writeApp(ctx context.Context, path string) error {
+	if d.opts.App == "" {
+		return witness.Build(ctx, path)
+	}
+	program, err := os.ReadFile(d.opts.App)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, program, 0o755)
 }
 
 func (d *driver) deploy(ctx context.Context, via *entrance, s *stack, change client.Change) error {
@@ -239,7 +260,7 @@ func (d *driver) drive(ctx context.Context) {
 	if d.drains() {
 		start(func(random *rand.Rand) { d.orderDrains(ctx, random) })
 	}
-	for _, s := range d.stacks[len(d.busy):] {
+	for _, s := range d.resting {
 		start(func(random *rand.Rand) { d.visit(ctx, random, s, 8*time.Second, 30*time.Second) })
 		start(func(random *rand.Rand) { d.followLog(ctx, random, s) })
 	}
@@ -250,6 +271,18 @@ func (d *driver) drive(ctx context.Context) {
 		start(func(random *rand.Rand) { d.orderBackups(ctx, random) })
 		start(func(random *rand.Rand) { d.orderCommands(ctx, random) })
 		start(func(random *rand.Rand) { d.passNames(ctx, random) })
+	}
+	if d.opts.Varied {
+		for _, s := range d.busy {
+			start(func(random *rand.Rand) { d.linger(ctx, random, s) })
+		}
+		for _, s := range d.working {
+			start(func(random *rand.Rand) { d.giveJobs(ctx, random, s) })
+		}
+		start(func(random *rand.Rand) { d.press(ctx, random, d.site, 25*time.Millisecond, witness.Page) })
+		start(func(random *rand.Rand) {
+			repeat(ctx, random, 20*time.Second, func(ctx context.Context) { _ = d.publish(ctx, Pick(random, d.nodes)) })
+		})
 	}
 	clients.Wait()
 }

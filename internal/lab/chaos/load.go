@@ -121,7 +121,7 @@ func (d *driver) timed(call *history.Call, do func() error) {
 
 func (d *driver) send(via *entrance, call *history.Call) {
 	d.timed(call, func() error {
-		response, body, err := d.post(context.Background(), via, d.host(call.Stack), witness.CallPath, call.Request)
+		response, body, err := d.ask(via, call)
 		if response == nil {
 			return err
 		}
@@ -129,24 +129,51 @@ func (d *driver) send(via *entrance, call *history.Call) {
 		call.Wake, call.RetryAfter = response.Header.Get(proxy.WakeHeader), response.Header.Get("Retry-After") != ""
 		call.Timing = response.Header.Get("Server-Timing")
 		if reply := new(witness.Reply); err == nil && json.Unmarshal(body, reply) == nil {
-			call.Reply = reply
+			if call.Reply = reply; call.Op == witness.Page {
+				reply.Arrival.ID = call.ID // a file cannot say
+			}
 		}
 		return err
 	})
 }
 
+func (d *driver) ask(via *entrance, call *history.Call) (*http.Response, []byte, error) {
+	if call.Op == witness.Page {
+		return d.getPage(via)
+	}
+	request, err := newPost(context.Background(), via, witness.CallPath, call.Request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if call.UploadBytes > 0 {
+		request.Body, request.GetBody = io.NopCloser(io.MultiReader(request.Body, &trickle{Reader: call.Upload(), call: call})), nil
+		if request.ContentLength += call.UploadBytes; call.ID%2 == 0 {
+			request.ContentLength = -1
+		}
+	}
+	return d.fetch(request, d.host(call.Stack))
+}
+
 func (d *driver) host(stack string) string { return stack + "." + d.domain }
 
-// post returns a response if one began, even with an error.
 func (d *driver) post(ctx context.Context, via *entrance, host, path string, content any) (*http.Response, []byte, error) {
+	request, err := newPost(ctx, via, path, content)
+	if err != nil {
+		return nil, nil, err
+	}
+	return d.fetch(request, host)
+}
+
+func newPost(ctx context.Context, via *entrance, path string, content any) (*http.Request, error) {
 	encoded, err := json.Marshal(content)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+via.HTTP+path, bytes.NewReader(encoded))
-	if err != nil {
-		return nil, nil, err
-	}
+	return http.NewRequestWithContext(ctx, http.MethodPost, "http://"+via.HTTP+path, bytes.NewReader(encoded))
+}
+
+// fetch returns a response if one began, even with an error.
+func (d *driver) fetch(request *http.Request, host string) (*http.Response, []byte, error) {
 	request.Host = host
 	response, err := d.web.Do(request)
 	if err != nil {

@@ -55,9 +55,11 @@ func (d *driver) point(ctx context.Context, host, release string, change func() 
 		}
 		for _, via := range d.nodes {
 			var reply witness.Reply
-			_, body, err := d.post(ctx, via, host, witness.CallPath, witness.Request{Op: witness.CacheRead})
+			response, body, err := d.post(ctx, via, host, witness.CallPath, witness.Request{Op: witness.CacheRead})
 			if err == nil && json.Unmarshal(body, &reply) == nil {
 				order.Answered = append(order.Answered, reply.Release)
+			} else if err == nil && response.StatusCode == http.StatusNotFound {
+				order.Answered = append(order.Answered, "none")
 			}
 		}
 		return nil

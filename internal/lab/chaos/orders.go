@@ -36,10 +36,11 @@ func repeat(ctx context.Context, random *rand.Rand, meanGap time.Duration, do fu
 }
 
 func (d *driver) orderSleeps(ctx context.Context, random *rand.Rand) {
-	repeat(ctx, random, time.Second, func(ctx context.Context) {
-		via, s := Pick(random, d.nodes), Pick(random, d.busy)
-		_ = d.order(&history.Order{Verb: history.Sleep, Target: s.name}, func() error { return via.api.Sleep(ctx, s.name) })
-	})
+	repeat(ctx, random, time.Second, func(ctx context.Context) { d.sleep(ctx, Pick(random, d.nodes), Pick(random, d.busy)) })
+}
+
+func (d *driver) sleep(ctx context.Context, via *entrance, s *stack) {
+	_ = d.order(&history.Order{Verb: history.Sleep, Target: s.name}, func() error { return via.api.Sleep(ctx, s.name) })
 }
 
 func (d *driver) orderDeploys(ctx context.Context, random *rand.Rand) {
@@ -51,22 +52,25 @@ func (d *driver) orderDeploys(ctx context.Context, random *rand.Rand) {
 // orderMoves sends stacks to one of their replicas, which may be their home already.
 func (d *driver) orderMoves(ctx context.Context, random *rand.Rand, stacks []*stack) {
 	repeat(ctx, random, 2*time.Second, func(ctx context.Context) {
-		via, s, draw := Pick(random, d.nodes), Pick(random, stacks), random.Int()
-		status, _ := via.api.Status(ctx, s.name)
-		replicas := slices.DeleteFunc(slices.Clone(d.nodes), func(n *entrance) bool { return !slices.Contains(status.Replicas, n.Name) })
-		if len(replicas) == 0 {
-			return // a fault is in the way
-		}
-		to := replicas[draw%len(replicas)]
-		order := &history.Order{Verb: history.Move, Target: s.name, To: to.Name}
-		_ = d.order(order, func() error {
-			if err := via.api.Move(ctx, s.name, to.Name); err != nil {
-				return err
-			}
-			status, err := to.api.Status(ctx, s.name)
-			order.Home = status.Owner
+		d.move(ctx, Pick(random, d.nodes), Pick(random, stacks), random.Int())
+	})
+}
+
+func (d *driver) move(ctx context.Context, via *entrance, s *stack, draw int) {
+	status, _ := via.api.Status(ctx, s.name)
+	replicas := slices.DeleteFunc(slices.Clone(d.nodes), func(n *entrance) bool { return !slices.Contains(status.Replicas, n.Name) })
+	if len(replicas) == 0 {
+		return // a fault is in the way
+	}
+	to := replicas[draw%len(replicas)]
+	order := &history.Order{Verb: history.Move, Target: s.name, To: to.Name}
+	_ = d.order(order, func() error {
+		if err := via.api.Move(ctx, s.name, to.Name); err != nil {
 			return err
-		})
+		}
+		status, err := to.api.Status(ctx, s.name)
+		order.Home = status.Owner
+		return err
 	})
 }
 

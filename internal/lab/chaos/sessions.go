@@ -20,6 +20,9 @@ import (
 	"tidewell/internal/wait"
 )
 
+// thinking is the gap between the calls of a session.
+const thinking = 20 * time.Millisecond
+
 // openSessions starts short sessions with a stack's database and cache, as `tidewell psql`
 // and `tidewell redis` do, and with its app. Some find the stack asleep, and wake one part alone.
 func (d *driver) openSessions(ctx context.Context, random *rand.Rand, s *stack) {
@@ -97,7 +100,6 @@ func (e *entrance) dialer(s *stack, part app.Part) func(context.Context, string,
 
 // converse asks one thing after another, until the first failure.
 func (d *driver) converse(ctx context.Context, channel history.Channel, s *stack, via *entrance, ops []witness.Op, ask func(witness.Request) (witness.Reply, error)) {
-	const thinking = 20 * time.Millisecond
 	var opened history.Time
 	for _, op := range ops {
 		call := d.newCall(s, via, op)

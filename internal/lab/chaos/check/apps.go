@@ -84,7 +84,7 @@ func checkOrders(r *run, v *Verdict) {
 			continue // a request may cancel a sleep, and so a move
 		}
 		if v.Cases++; o.Error != "" {
-			v.violate("%v..%v %s %s: %.200s", o.Start, o.End, o.Verb, o.Target, o.Error)
+			v.violate("%v..%v %s %s: %.200s%s", o.Start, o.End, o.Verb, o.Target, o.Error, r.pressure(o.Span))
 		}
 	}
 }

@@ -61,7 +61,7 @@ func checkCacheKept(r *run, v *Verdict) {
 		all := fillings(r.byStack[stack])
 		emptied += max(0, len(all)-1)
 		v.Cases += wakesWithin(r.byStack[stack], all)
-		r.findUnexcusedEnds(all, v, "the cache is empty")
+		r.findUnexcusedEnds(all, v, "the cache is empty", history.Restart, history.Reboot)
 	}
 	v.Evidence = fmt.Sprintf("wakes from images that kept the cache; it was emptied %d times", emptied)
 }
@@ -87,11 +87,11 @@ func checkCacheDurable(r *run, v *Verdict) {
 	}
 }
 
-// findUnexcusedEnds reports each life that gave way to the next with no fault but an orderly restart.
-func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string) {
+// findUnexcusedEnds reports each life that gave way to the next with no fault but the harmless ones.
+func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string, harmless ...history.Kind) {
 	for i := 1; i < len(all); i++ {
 		last, first := all[i-1].lastToSend, all[i].firstAnswered
-		if !r.around(first.Stack).disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, history.Restart) {
+		if !r.around(first.Stack).disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, harmless...) {
 			v.violate("%s: %s, with no fault since %s", describe(first), symptom, describe(last))
 		}
 	}

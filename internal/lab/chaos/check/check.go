@@ -32,6 +32,7 @@ const (
 	ScheduleOnce = "schedule-once"
 	Backups      = "backups"
 	Names        = "names"
+	FileOrder    = "file-order"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -43,6 +44,10 @@ const (
 	Restarts     = "restarts"
 	Detours      = "detours"
 	ScheduleKept = "schedule-kept"
+	Planned      = "planned"
+	Jobs         = "jobs"
+	Ends         = "ends"
+	LetGo        = "let-go"
 )
 
 var promises = []struct {
@@ -68,6 +73,7 @@ var promises = []struct {
 	{ScheduleOnce, false, checkScheduleOnce},
 	{Backups, false, checkBackups},
 	{Names, false, checkNames},
+	{FileOrder, false, checkFileOrder},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
@@ -78,6 +84,10 @@ var promises = []struct {
 	{Restarts, true, checkRestarts},
 	{Detours, true, checkDetours},
 	{ScheduleKept, true, checkScheduleKept},
+	{Planned, true, checkPlanned},
+	{Jobs, true, checkJobs},
+	{Ends, true, checkEnds},
+	{LetGo, true, checkLetGo},
 }
 
 // Verdict is how one promise fared.
@@ -220,6 +230,12 @@ func describe(c *history.Call) string {
 	text := fmt.Sprintf("%v+%v %s %s #%d via %s", c.Start, c.Took().Round(time.Millisecond), c.Stack, c.Op, c.ID, c.Node)
 	if c.Channel != history.Response {
 		text += fmt.Sprintf(" (%s)", c.Channel)
+	}
+	if c.UploadBytes > 0 {
+		text += fmt.Sprintf(" (%d bytes in %v)", c.UploadBytes, c.UploadTime.Round(time.Millisecond))
+	}
+	if c.Lasts > 0 {
+		text += fmt.Sprintf(" (of %v)", c.Lasts.Round(time.Millisecond))
 	}
 	switch {
 	case c.Acknowledged():

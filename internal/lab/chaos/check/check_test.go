@@ -57,6 +57,7 @@ func (s *script) call(op witness.Op) *history.Call {
 		s.cached++
 	case witness.Append:
 		s.audit().Appended = append(s.audit().Appended, c.ID)
+		c.Reply.Count = int64(len(s.audit().Appended))
 	}
 	if op.UsesDB() {
 		c.Reply.Count, c.Reply.Last = s.count, s.last
@@ -287,11 +288,11 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		"a refusal during a restart": {func(s *script) {
 			s.fault(history.Restart, time.Minute, "n1")
 			fail(s.send(witness.Read), 503)
-		}, nil},
+		}, broken(check.Planned)},
 		"a request that a restart broke off": {func(s *script) {
 			s.fault(history.Restart, time.Minute, "n1")
 			fail(s.send(witness.Read), 502)
-		}, broken(check.Restarts)},
+		}, broken(check.Restarts, check.Planned)},
 		"a request that was open when a link was cut": {func(s *script) {
 			s.fault(history.CutLink, time.Minute, "n0", "n1")
 			fail(s.send(witness.Read), 502)

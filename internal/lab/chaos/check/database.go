@@ -22,6 +22,9 @@ func stored(audit *history.Audit) map[int64]int {
 		for _, id := range audit.Appended {
 			times[id]++
 		}
+		for _, job := range audit.Jobs {
+			times[job.ID]++
+		}
 	}
 	return times
 }
@@ -121,7 +124,7 @@ func checkNeverBack(calls []*history.Call, v *Verdict) int {
 			}
 		}
 		found := c.Reply.Count
-		if c.Op == witness.Write || c.Op == witness.CacheWrite {
+		if c.Op == witness.Write || c.Op == witness.CacheWrite || c.Op == witness.Append {
 			found--
 		}
 		if highest != nil && found < highest.Reply.Count {

@@ -11,7 +11,7 @@ import (
 // metOnly returns the calls through working proxies that faults of one kind touch, and no others.
 func (r *run) metOnly(kind history.Kind) []*history.Call {
 	return slices.DeleteFunc(slices.Clone(r.Calls), func(c *history.Call) bool {
-		return !r.disturbed(c.Span) || r.disturbed(c.Span, kind) || r.entranceFailed(c) || r.metFullVolume(c)
+		return !r.disturbed(c.Span) || r.disturbed(c.Span, kind) || r.entranceFailed(c) || r.metFullVolume(c) || r.metFlood(c)
 	})
 }
 
@@ -25,7 +25,7 @@ func checkRestarts(r *run, v *Verdict) {
 		if v.Cases++; refused(c) {
 			refusals++
 		} else if !c.Acknowledged() {
-			v.violate("%s", describe(c))
+			v.violate("%s%s", describe(c), r.pressure(c.Span))
 		}
 	}
 	v.Evidence = fmt.Sprintf("requests to other nodes during an orderly restart; %d were refused", refusals)
@@ -43,7 +43,7 @@ func checkDetours(r *run, v *Verdict) {
 			continue
 		}
 		if v.Cases++; !c.Acknowledged() {
-			v.violate("%s", describe(c))
+			v.violate("%s%s", describe(c), r.pressure(c.Span))
 		}
 	}
 }

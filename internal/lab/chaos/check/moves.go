@@ -31,12 +31,13 @@ func checkMoves(r *run, v *Verdict) {
 	v.Evidence = fmt.Sprintf("moves that nothing got in the way of; %d succeeded in all", returned)
 }
 
-// contested reports whether a call, a due time, a drain or another order for the stack met the move.
+// contested reports whether a call, a due time, a job, a drain or another order for the stack met the move.
 func (r *run) contested(move *history.Order) bool {
 	const lingering = time.Second // a session or a scheduled call outlasts what the record shows of it
 	span := history.Span{Start: move.Start.Add(-lingering), End: move.End}
 	minute := history.Time(time.Minute.Microseconds())
 	return slices.Contains(r.Scheduled, move.Target) && span.Start/minute != span.End/minute ||
+		slices.ContainsFunc(r.jobs(move.Target), func(j job) bool { return j.Overlaps(span) }) ||
 		slices.ContainsFunc(r.byStack[move.Target], func(c *history.Call) bool { return c.Overlaps(span) }) ||
 		slices.ContainsFunc(r.Orders, func(o *history.Order) bool {
 			return o != move && (o.Target == move.Target || o.Verb == history.Drain) && o.Overlaps(move.Span)

@@ -103,7 +103,7 @@ func checkRefusalTime(r *run, v *Verdict) {
 		default:
 			v.Cases++
 			if v.Longest = max(v.Longest, c.Took()); c.Took() > refusalLimit {
-				v.violate("%s: too late", describe(c))
+				v.violate("%s: too late%s", describe(c), r.pressure(c.Span))
 			}
 		}
 	}
@@ -144,11 +144,11 @@ func checkUndisturbed(r *run, v *Verdict) {
 		}
 		v.Cases++
 		switch {
-		case c.Acknowledged() || r.metFullVolume(c):
+		case c.Acknowledged() || r.metFullVolume(c) || r.metFlood(c):
 		case (refused(c) || c.Channel != history.Response) && r.ordered(history.Drain, "", c.Span):
 			drained++
 		default:
-			v.violate("%s", describe(c))
+			v.violate("%s%s", describe(c), r.pressure(c.Span))
 		}
 	}
 	v.Evidence = fmt.Sprintf("calls while no fault was in force; %d were refused or cut off during a drain", drained)

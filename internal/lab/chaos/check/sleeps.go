@@ -24,7 +24,7 @@ func checkMemoryKept(r *run, v *Verdict) {
 		}) {
 			boots := lives(calls, func(c *history.Call) (int64, bool) { return int64(c.Reply.Arrival.Boot), true })
 			v.Cases += wakesWithin(calls, boots)
-			r.findUnexcusedEnds(boots, v, "the app has booted")
+			r.findUnexcusedEnds(boots, v, "the app has booted", history.Restart)
 		}
 	}
 }
@@ -34,8 +34,8 @@ func checkMemoryKept(r *run, v *Verdict) {
 func checkStandby(r *run, v *Verdict) {
 	v.Evidence = "wakes of stacks that a fault had found asleep, none of which may boot a part"
 	for _, stack := range r.Stacks {
-		if slices.Contains(r.Scheduled, stack) {
-			continue // it also wakes unasked
+		if r.wakesUnasked(stack) {
+			continue
 		}
 		all := visits(r.byStack[stack])
 		for i := 1; i < len(all); i++ {
@@ -51,13 +51,17 @@ func checkStandby(r *run, v *Verdict) {
 	}
 }
 
+func (r *run) wakesUnasked(stack string) bool {
+	return slices.Contains(r.Scheduled, stack) || slices.Contains(r.Working, stack)
+}
+
 // checkSleeps wants a stack that was left alone to be asleep, whatever logs were read and
 // whatever moved it, and a response to say so.
 func checkSleeps(r *run, v *Verdict) {
 	v.Evidence = "visits after a rest with no fault in force, each of which must wake the stack"
 	for _, stack := range r.Stacks {
 		all := visits(r.byStack[stack])
-		for i := 1; i < len(all) && !slices.Contains(r.Scheduled, stack); i++ {
+		for i := 1; i < len(all) && !r.wakesUnasked(stack); i++ {
 			first := all[i].calls[0]
 			rest := history.Span{Start: all[i-1].End, End: first.End}
 			if first.Channel != history.Response || !first.Acknowledged() || r.disturbed(rest) || r.roused(stack, rest) {
@@ -90,7 +94,7 @@ func checkWakeTime(r *run, v *Verdict) {
 		v.Evidence = fmt.Sprintf("%s, %d of them over %v; %s", v.Evidence, len(late), limit, percentiles(took))
 	}
 	for i := 0; !withinP99(len(late), len(took)) && i < len(late); i++ {
-		v.violate("%s: %s", describe(late[i]), late[i].Timing)
+		v.violate("%s%s: %s", describe(late[i]), r.pressure(late[i].Span), late[i].Timing)
 	}
 }
 
@@ -143,5 +147,5 @@ func (r *run) faultFoundAsleep(stack string, before, after history.Span) bool {
 	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f *history.Fault) bool { return f.Kind == history.ClockJump || !f.Overlaps(both) })
 	// A list of faults that someone else injected is no more exact than this.
 	const leeway = time.Second
-	return len(faults) == 1 && before.End.Add(settled) < faults[0].Start && faults[0].Start.Add(leeway) < after.Start
+	return len(faults) == 1 && faults[0].Kind != history.Reboot && before.End.Add(settled) < faults[0].Start && faults[0].Start.Add(leeway) < after.Start
 }

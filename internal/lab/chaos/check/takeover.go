@@ -51,7 +51,11 @@ func (r *run) outages(stack string) (all []history.Span) {
 // quorumless returns, in order, the times when two or more of a stack's replicas may have been away.
 func (r *run) quorumless(stack string) (spans []history.Span) {
 	away := func(f *history.Fault) []string {
-		return slices.DeleteFunc(slices.Clone(f.Away()), func(node string) bool { return !r.mayHold(node, stack) })
+		nodes := slices.DeleteFunc(slices.Clone(f.Away()), func(node string) bool { return !r.mayHold(node, stack) })
+		if f.Zone != "" {
+			return nodes[:min(1, len(nodes))]
+		}
+		return nodes
 	}
 	for i, f := range r.Faults {
 		now := away(f)
@@ -88,7 +92,7 @@ func checkTakeover(r *run, v *Verdict) {
 			longest = max(longest, outage.End.Sub(from))
 			v.Cases, v.Longest = v.Cases+1, max(v.Longest, longest)
 			if took[cause] = append(took[cause], longest); longest > takeoverLimit {
-				v.violate("%v %s: no answer for %v (%s)", outage.Start, stack, longest.Round(time.Millisecond), cause)
+				v.violate("%v %s: no answer for %v (%s)%s", outage.Start, stack, longest.Round(time.Millisecond), cause, r.pressure(outage))
 			}
 		}
 	}

@@ -58,12 +58,14 @@ func (w *Writer) Close() error {
 // Run is a whole record.
 type Run struct {
 	Header
-	Calls    []*Call
-	Orders   []*Order
-	Faults   []*Fault
-	Arrivals []*Arrivals
-	Audits   map[string]*Audit
-	Replicas map[string][]string // by stack, where they are known
+	Calls     []*Call
+	Orders    []*Order
+	Faults    []*Fault
+	Arrivals  []*Arrivals
+	Pressures []*Pressure
+	Looks     []*Look
+	Audits    map[string]*Audit
+	Replicas  map[string][]string // by stack, where they are known
 }
 
 // Load reads a record, and further files of entries, such as the faults that someone
@@ -121,6 +123,10 @@ func (r *Run) add(e Entry) {
 		r.Faults = append(r.Faults, e.Fault)
 	case e.Arrivals != nil:
 		r.Arrivals = append(r.Arrivals, e.Arrivals)
+	case e.Pressure != nil:
+		r.Pressures = append(r.Pressures, e.Pressure)
+	case e.Look != nil:
+		r.Looks = append(r.Looks, e.Look)
 	case e.Placed != nil:
 		r.Replicas[e.Placed.Stack] = append(r.Replicas[e.Placed.Stack], e.Placed.Replicas...)
 	case e.Audit != nil:

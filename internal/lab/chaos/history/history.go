@@ -22,6 +22,8 @@ type Entry struct {
 	Arrivals *Arrivals `json:"arrivals,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
 	Placed   *Placed   `json:"placed,omitempty"`
+	Pressure *Pressure `json:"pressure,omitempty"`
+	Look     *Look     `json:"look,omitempty"`
 }
 
 // Header begins a record.
@@ -29,7 +31,8 @@ type Header struct {
 	Version   int      `json:"version"`
 	Seed      uint64   `json:"seed"`
 	Stacks    []string `json:"stacks"`
-	Scheduled []string `json:"scheduled"` // the stacks that are due every minute
+	Scheduled []string `json:"scheduled"`         // the stacks that are due every minute
+	Working   []string `json:"working,omitempty"` // the stacks that are given jobs
 	// DurableCaches says that no fault may empty a cache.
 	DurableCaches bool `json:"durable_caches,omitempty"`
 }
@@ -39,6 +42,25 @@ type Header struct {
 type Placed struct {
 	Stack    string   `json:"stack"`
 	Replicas []string `json:"replicas"`
+}
+
+// Pressure says for how much of a span some task of the machine waited for a disk, or for a processor.
+type Pressure struct {
+	Span
+	Disk       time.Duration `json:"disk_ns"`
+	Processors time.Duration `json:"processors_ns"`
+}
+
+// Look lists the files of images that nodes had open at one moment, though they did not run those stacks.
+type Look struct {
+	At   Time   `json:"at_us"`
+	Held []Held `json:"held,omitempty"`
+}
+
+// Held is such a file, and the first look in a row that found it.
+type Held struct {
+	Path  string `json:"path"`
+	Since Time   `json:"since_us"`
 }
 
 // Time is in microseconds since 1970.
@@ -89,6 +111,8 @@ type Call struct {
 	Channel Channel `json:"channel,omitempty"`
 	// Opened is when the call's connection was begun, unless this call began it.
 	Opened Time `json:"opened_us,omitempty"`
+	// UploadTime is how long the client takes over its upload.
+	UploadTime time.Duration `json:"upload_ns,omitempty"`
 
 	Status     int    `json:"status,omitempty"`  // zero if no response began
 	Outcome    string `json:"outcome,omitempty"` // the Tidewell-Error header
@@ -104,6 +128,14 @@ type Call struct {
 // Acknowledged reports whether the client was told that its call succeeded.
 func (c *Call) Acknowledged() bool { return c.Reply != nil && c.Reply.Error == "" }
 
+// Waited returns the call's length, less the time that it asked for itself.
+func (c *Call) Waited() time.Duration {
+	if c.Op.IsJob() {
+		return c.Took()
+	}
+	return c.Took() - c.UploadTime - c.Lasts
+}
+
 // Verb is something that an operator asks of the cluster.
 type Verb string
 
@@ -116,6 +148,7 @@ const (
 	Backup  Verb = "backup"
 	Command Verb = "run"
 	Point   Verb = "point" // a name or a domain at a new app
+	Flood   Verb = "flood" // a stack with more requests than its app can answer
 )
 
 // Order is one use of a verb.
@@ -150,6 +183,7 @@ const (
 	Kill       Kind = "kill"
 	KillPart   Kind = "kill-part"
 	Restart    Kind = "restart" // by SIGTERM
+	Reboot     Kind = "reboot"  // prepare-reboot, around a Restart
 	PowerLoss  Kind = "power-loss"
 	Pause      Kind = "pause"
 	Partition  Kind = "partition" // the nodes are cut off from all others
@@ -170,6 +204,8 @@ type Fault struct {
 	Kind  Kind     `json:"kind"`
 	Nodes []string `json:"nodes"`
 	Note  string   `json:"note,omitempty"`
+	// Zone is set if the nodes are all of one zone, and so hold one replica of each stack at most.
+	Zone string `json:"zone,omitempty"`
 	// Rejoined is when all nodes served again, if known.
 	Rejoined Time `json:"rejoined_us,omitempty"`
 	// Spared lists the stacks that are known to have had no replica on those nodes.
@@ -183,7 +219,7 @@ func (f *Fault) Stops(node string) bool {
 
 // Away returns the nodes that the fault takes out of their quorums.
 func (f *Fault) Away() []string {
-	if f.Kind == KillPart || f.Kind == CutLink || f.Kind == ClockJump {
+	if f.Kind == KillPart || f.Kind == CutLink || f.Kind == ClockJump || f.Kind == Reboot {
 		return nil
 	}
 	return f.Nodes

@@ -3,6 +3,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -27,11 +28,13 @@ const outboundIP = "10.0.0.1" // the router, as the first host sees it
 
 // Options describes the cluster.
 type Options struct {
-	Binary   string   `default:"bin/tidewell" type:"existingfile" help:"The tidewell to test."`
-	Dir      string   `required:"" type:"path" help:"A new folder for the record, and the nodes' data and logs."`
-	Nodes    int      `default:"5" help:"How many nodes to run."`
-	DiskGiB  int64    `name:"disk-gib" default:"8" help:"The size of each node's own disk, a sparse file in --dir. With 0 the nodes use plain folders."`
-	NodeFlag []string `sep:"none" help:"A flag for every node."`
+	Binary      string   `default:"bin/tidewell" type:"existingfile" help:"The tidewell to test."`
+	Dir         string   `required:"" type:"path" help:"A new folder for the record, and the nodes' data and logs."`
+	Nodes       int      `default:"5" help:"How many nodes to run."`
+	DiskGiB     int64    `name:"disk-gib" default:"8" help:"The size of each node's own disk, a sparse file in --dir. With 0 the nodes use plain folders."`
+	Zones       int      `help:"Spread the nodes over this many zones, 3 or more. Default: none."`
+	UpgradeFrom string   `type:"existingfile" placeholder:"PROGRAM" help:"An earlier tidewell, which each node runs until restart-next reaches it."`
+	NodeFlag    []string `sep:"none" help:"A flag for every node."`
 }
 
 // Cluster is a running cluster.
@@ -39,11 +42,14 @@ type Cluster struct {
 	opts  Options
 	dev   dev.Cluster
 	nodes []*node
+	// restarts counts the turns of restartNext.
+	restarts int
 }
 
 type node struct {
 	*dev.Node
 	host *host
+	zone string
 	disk *machine.Disk // nil if the node has a plain folder
 }
 
@@ -70,11 +76,15 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	if err := c.plugDisks(opts.DiskGiB << 30); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	for _, n := range c.nodes {
+	for i, n := range c.nodes {
 		n.Argv = slices.Concat(n.host.enter(), []string{
-			opts.Binary, "node", "--name", n.Name, "--machine", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,
+			cmp.Or(opts.UpgradeFrom, opts.Binary), "node", "--name", n.Name, "--machine", n.Name, "--dir", n.Dir, "--http", n.HTTP, "--api", n.API, "--peer", n.Peer,
 			"--join", strings.Join(seeds[:3], ","), "--key-file", secret, "--token-file", secret, "--allow-range", outboundIP + "/32",
 		}, opts.NodeFlag)
+		if opts.Zones > 0 {
+			n.zone = fmt.Sprint("z", i%opts.Zones)
+			n.Argv = append(n.Argv, "--zone", n.zone)
+		}
 	}
 	if err := errors.Join(start(c.nodes), c.dev.Await(ctx, c.dev.Nodes...)); err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart."`
+	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, overload, restart-next, reboot, zone-loss, zone-restart."`
 	IOPS    []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold    time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm    time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -49,6 +49,8 @@ type strike struct {
 	second func() error
 	// depth is 1 in such a second fault.
 	depth int
+	// sudden leaves no time to ask which stacks the fault spares.
+	sudden bool
 }
 
 var faults = map[string]func(*strike) error{
@@ -72,16 +74,37 @@ var faults = map[string]func(*strike) error{
 	"slow-drain":     (*strike).slowDrain,
 	"power-loss":     func(s *strike) error { return s.cutPower(s.sleep, s.victim) },
 	"power-loss-all": func(s *strike) error { return s.cutPower(func() error { return nil }, s.nodes...) },
+
+	"pause-in-sleep": (*strike).pauseInSleep,
+	"kill-in-sleep":  (*strike).killInSleep,
+	"overload":       (*strike).overload,
+	"restart-next":   (*strike).restartNext,
+	"reboot":         (*strike).reboot,
+	"zone-loss":      func(s *strike) error { s.second = nil; return s.cutPower(s.sleep, s.zone()...) },
+	"zone-restart":   func(s *strike) error { return s.takeDown(history.Restart, func() error { return nil }, s.zone()...) },
 }
 
+// needZones are the faults that a cluster with fewer than three zones cannot have.
+var needZones = []string{"zone-loss", "zone-restart"}
+
 // needDisks are the faults that plain folders cannot have.
-var needDisks = []string{"full-disk", "slow-disk", "slow-drain", "power-loss", "power-loss-all"}
+var needDisks = []string{"full-disk", "slow-disk", "slow-drain", "power-loss", "power-loss-all", "zone-loss"}
 
 func (p Plan) kinds(cluster Options) []string {
 	if len(p.Faults) > 0 {
 		return slices.Clone(p.Faults)
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(kind string) bool { return cluster.DiskGiB == 0 && slices.Contains(needDisks, kind) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(kind string) bool { return cluster.allows(kind) != nil })
+}
+
+func (o Options) allows(kind string) error {
+	if o.DiskGiB == 0 && slices.Contains(needDisks, kind) {
+		return fmt.Errorf("%s needs a disk for each node: leave out --disk-gib 0", kind)
+	}
+	if o.Zones < 3 && slices.Contains(needZones, kind) {
+		return fmt.Errorf("%s needs zones: give --zones 3", kind)
+	}
+	return nil
 }
 
 // Check reports a kind of fault that does not exist, or that the cluster cannot have.
@@ -96,8 +119,8 @@ func (p Plan) Check(cluster Options) error {
 		if faults[kind] == nil {
 			return fmt.Errorf("unknown fault %q: use %s", kind, strings.Join(slices.Sorted(maps.Keys(faults)), ", "))
 		}
-		if cluster.DiskGiB == 0 && slices.Contains(needDisks, kind) {
-			return fmt.Errorf("%s needs a disk for each node: leave out --disk-gib 0", kind)
+		if err := cluster.allows(kind); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -106,11 +129,13 @@ func (p Plan) Check(cluster Options) error {
 // Break injects faults until ctx ends, and leaves the cluster healed. It fails if a node
 // ends by itself or does not come back.
 func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, load chaos.Load, record *history.Writer) error {
-	var evicting sync.WaitGroup
-	defer evicting.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.keepEvicting(ctx, &evicting)
+	c.keepEvicting(ctx, &background)
+	background.Go(func() { notePressure(ctx, record) })
+	heldSince := map[openImage]history.Time{}
 	random := rand.New(rand.NewPCG(seed, 0))
 	kinds := plan.kinds(c.opts)
 	for turn := 0; wait.For(ctx, chaos.Between(random, plan.Calm/2, plan.Calm*3/2)); turn++ {
@@ -122,6 +147,7 @@ func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, load chaos.
 		}
 		s := &strike{Cluster: c, ctx: ctx, plan: plan, load: load, random: rand.New(rand.NewPCG(random.Uint64(), 0)), record: record}
 		s.hold = chaos.Between(s.random, plan.Hold/2, plan.Hold*3/2)
+		s.noteHeldImages(heldSince)
 		s.aim(load.Busy())
 		if plan.Overlap > 0 && s.random.Float64() < plan.Overlap {
 			s.addSecond(kinds)
@@ -183,6 +209,9 @@ func (s *strike) during(kind history.Kind, note string, nodes []*node, do func()
 	for _, n := range nodes {
 		fault.Nodes = append(fault.Nodes, n.Name)
 	}
+	if !slices.ContainsFunc(nodes, func(n *node) bool { return n.zone != nodes[0].zone }) {
+		fault.Zone = nodes[0].zone
+	}
 	err := do()
 	if fault.End = history.Now(); s.depth == 0 && fault.Stops(nodes[0].Name) {
 		err = s.rejoin(err)
@@ -196,7 +225,7 @@ func (s *strike) during(kind history.Kind, note string, nodes []*node, do func()
 // spared returns those of the stacks that another node knows to have no replica on the struck ones.
 func (s *strike) spared(struck []*node, stacks []string) []string {
 	via := slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(struck, n) })
-	if via < 0 || s.second != nil || s.depth > 0 { // that node may be struck too
+	if via < 0 || s.sudden || s.second != nil || s.depth > 0 { // that node may be struck too
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(stacks), func(stack string) bool {
@@ -210,12 +239,15 @@ func (s *strike) takeDown(kind history.Kind, meanwhile func() error, nodes ...*n
 	ctx, cancel := context.WithTimeout(context.Background(), healPatience)
 	defer cancel()
 	return s.during(kind, "", nodes, func() error {
+		var stops sync.WaitGroup
 		for _, n := range nodes {
 			if kind == history.Restart {
-				n.Stop(ctx)
+				stops.Go(func() { n.Stop(ctx) })
+			} else {
+				n.Signal(syscall.SIGKILL)
 			}
-			n.Signal(syscall.SIGKILL)
 		}
+		stops.Wait()
 		for _, n := range nodes {
 			<-n.Exited()
 		}
@@ -255,6 +287,14 @@ func (s *strike) drainAndRestart() error {
 
 func (s *strike) restart() error {
 	return s.takeDown(history.Restart, func() error { return nil }, s.victim)
+}
+
+// overload excuses nothing but that stack's refusals, so the record has it as an order.
+func (s *strike) overload() error {
+	ctx, cancel := context.WithTimeout(s.ctx, s.hold)
+	defer cancel()
+	s.load.Flood(ctx, s.random, chaos.Pick(s.random, s.load.Busy()))
+	return nil
 }
 
 func (s *strike) killPart() error {

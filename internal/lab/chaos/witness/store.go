@@ -10,11 +10,12 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// Schema has no unique key on writes or fired, so that a repeat shows.
+// Schema has no unique key on writes, jobs or fired, so that a repeat shows.
 const Schema = `
 CREATE TABLE IF NOT EXISTS counters (key bigint PRIMARY KEY, count bigint NOT NULL, last bigint NOT NULL);
 CREATE TABLE IF NOT EXISTS writes (id bigint NOT NULL, key bigint NOT NULL, count bigint NOT NULL, filler text NOT NULL);
 CREATE INDEX IF NOT EXISTS writes_by_id ON writes (id);
+CREATE TABLE IF NOT EXISTS jobs (id bigint NOT NULL, took bigint NOT NULL);
 CREATE TABLE IF NOT EXISTS fired (boot bigint NOT NULL, serial bigint NOT NULL, due bigint NOT NULL)`
 
 const (

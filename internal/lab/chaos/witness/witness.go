@@ -7,15 +7,19 @@ package witness
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"time"
 )
 
 // Op is what a request does.
 type Op string
 
-// The operations. Only the app can do Append and Fill.
+// The operations. A tunnel can do only the first four.
 const (
 	Write      Op = "write"
 	Read       Op = "read"
@@ -23,7 +27,18 @@ const (
 	CacheRead  Op = "cache-read"
 	Append     Op = "append" // to a file in /data, with fsync
 	Fill       Op = "fill"   // both volumes until they refuse, for a moment
+
+	HeldJob     Op = "held-job"      // work after the answer, for which the app holds sleep off
+	DelayedJob  Op = "delayed-job"   // the same, for which it asks to be woken
+	StandInLine Op = "stand-in-line" // for a turn of TurnTime
+	Page        Op = "page"          // of a static site
 )
+
+// TurnTime bounds how many requests to StandInLine an app can answer.
+const TurnTime = 20 * time.Millisecond
+
+// IsJob reports whether the operation's work comes after its answer.
+func (o Op) IsJob() bool { return o == HeldJob || o == DelayedJob }
 
 // UsesDB reports whether the operation needs PostgreSQL.
 func (o Op) UsesDB() bool { return o == Write || o == Read }
@@ -38,11 +53,22 @@ type Request struct {
 	Key int64 `json:"key,omitempty"` // which of the database's counters
 	// CopyTo is an address to which the app sends a copy of its Reply.
 	CopyTo string `json:"copy_to,omitempty"`
+	// Lasts is how long the app waits before it does the operation, or ends a job.
+	Lasts time.Duration `json:"lasts_ns,omitempty"`
+	// UploadBytes is the length of the Upload that follows the request in its body.
+	UploadBytes int64 `json:"upload_bytes,omitempty"`
+}
+
+// Upload returns bytes that follow from the request's ID.
+func (r Request) Upload() io.Reader {
+	var seed [32]byte
+	binary.PutVarint(seed[:], r.ID)
+	return io.LimitReader(rand.NewChaCha8(seed), r.UploadBytes)
 }
 
 // Reply is the answer to a Request.
 type Reply struct {
-	// Count is the counter's value after the operation.
+	// Count is the counter's value after the operation, or where an Append ended.
 	Count int64 `json:"count,omitempty"`
 	// Last is the write that gave the database's counter that value.
 	Last int64 `json:"last,omitempty"`
@@ -90,11 +116,18 @@ type Row struct {
 	Damaged bool  `json:"damaged,omitempty"`
 }
 
+// Job is what a job leaves in the database.
+type Job struct {
+	ID        int64 `json:"id"`
+	TookNanos int64 `json:"took_ns"`
+}
+
 // Contents is all that a stack has stored.
 type Contents struct {
 	Rows     []Row     `json:"rows"`
 	Appended []int64   `json:"appended"`
 	Fired    []Arrival `json:"fired"`
+	Jobs     []Job     `json:"jobs,omitempty"`
 	// Unsound is what PostgreSQL's own check of its tables and indexes found.
 	Unsound string `json:"unsound,omitempty"`
 }

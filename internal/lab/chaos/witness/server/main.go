@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"math/rand/v2"
 	"net"
@@ -81,11 +82,12 @@ func (s *server) arrive(a witness.Arrival) witness.Arrival {
 
 func (s *server) call(w http.ResponseWriter, r *http.Request) {
 	var request witness.Request
-	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
+	decoder := json.NewDecoder(r.Body)
+	if err := decoder.Decode(&request); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	reply := s.answer(request)
+	reply := s.answer(request, io.MultiReader(decoder.Buffered(), r.Body))
 	if reply.Error != "" {
 		w.WriteHeader(http.StatusInternalServerError)
 	}
@@ -100,19 +102,23 @@ func (s *server) socket(w http.ResponseWriter, r *http.Request) {
 	defer conn.CloseNow() //nolint:errcheck // the client has left
 	for {
 		var request witness.Request
-		if wsjson.Read(r.Context(), conn, &request) != nil || wsjson.Write(r.Context(), conn, s.answer(request)) != nil {
+		if wsjson.Read(r.Context(), conn, &request) != nil || wsjson.Write(r.Context(), conn, s.answer(request, http.NoBody)) != nil {
 			return
 		}
 	}
 }
 
-func (s *server) answer(request witness.Request) witness.Reply {
+func (s *server) answer(request witness.Request, upload io.Reader) witness.Reply {
 	arrival := s.arrive(witness.Arrival{ID: request.ID})
+	damage, uploadErr := receive(upload, request)
+	if !request.Op.IsJob() {
+		time.Sleep(request.Lasts)
+	}
 	// The work goes on if the client leaves, so that a request that should not have come leaves its trace.
 	reply, err := s.do(context.Background(), request)
 	reply.Arrival, reply.Release = arrival, os.Getenv(witness.ReleaseVariable)
-	reply.Damage += s.ballast.stir()
-	if err != nil {
+	reply.Damage += damage + s.ballast.stir()
+	if err = errors.Join(uploadErr, err); err != nil {
 		reply.Error = err.Error()
 	}
 	if request.CopyTo != "" {
@@ -141,8 +147,13 @@ func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply
 		return fill(ctx)
 	case request.Op.UsesCache():
 		return witness.AskCache(ctx, s.cache, request)
+	case request.Op.IsJob():
+		return witness.Reply{}, s.takeJob(request)
+	case request.Op == witness.StandInLine:
+		standInLine()
+		return witness.Reply{}, nil
 	}
-	return witness.Reply{}, appendToFile(request.ID)
+	return appendToFile(request.ID)
 }
 
 func (s *server) due(w http.ResponseWriter, r *http.Request) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -25,19 +26,21 @@ const (
 // An entry has a mark at each end, because a crash may leave part of one that was never synced.
 var appendedEntry = regexp.MustCompile(`<(\d+)>`)
 
-func appendToFile(id int64) error {
+func appendToFile(id int64) (reply witness.Reply, err error) {
 	file, err := os.OpenFile(appendedPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
-		return err
+		return reply, err
 	}
 	defer file.Close()
 	dir, err := os.Open(dataDir)
 	if err != nil {
-		return err
+		return reply, err
 	}
 	defer dir.Close()
-	_, err = fmt.Fprintf(file, "<%d>\n", id)
-	return errors.Join(err, file.Sync(), dir.Sync())
+	if _, err = fmt.Fprintf(file, "<%d>\n", id); err == nil {
+		reply.Count, err = file.Seek(0, io.SeekCurrent)
+	}
+	return reply, errors.Join(err, file.Sync(), dir.Sync())
 }
 
 func (s *server) audit(w http.ResponseWriter, r *http.Request) {
@@ -56,6 +59,10 @@ func (s *server) contents(ctx context.Context) (c witness.Contents, err error) {
 	}
 	rows, _ = s.db.Query(ctx, "SELECT boot, serial, 0, due FROM fired")
 	if c.Fired, err = pgx.CollectRows(rows, pgx.RowToStructByPos[witness.Arrival]); err != nil {
+		return c, err
+	}
+	rows, _ = s.db.Query(ctx, "SELECT id, took FROM jobs")
+	if c.Jobs, err = pgx.CollectRows(rows, pgx.RowToStructByPos[witness.Job]); err != nil {
 		return c, err
 	}
 	if c.Unsound, err = s.bulk.verify(ctx, 0, s.bulk.rows); err != nil {

@@ -1,0 +1,69 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell/internal/lab/chaos/history"
+)
+
+// grace is how long a drain or an orderly stop waits for a visit.
+const grace = 10 * time.Second
+
+// checkPlanned lets no drain, orderly restart or prepared reboot refuse or break off a request, nor cut a
+// session that was open before it and still had its grace. That includes those that a stopping node's own proxy had taken.
+func checkPlanned(r *run, v *Verdict) {
+	steps, cut := r.plannedSteps(), 0
+	for _, c := range r.Calls {
+		whole := history.Span{Start: cmp.Or(c.Opened, c.Start), End: c.End}
+		at := slices.IndexFunc(steps, whole.Overlaps)
+		if at < 0 || r.disturbed(whole, history.Restart, history.Reboot) || r.cameToStoppingNode(c.Node, whole.Start) {
+			continue
+		}
+		v.Cases++
+		switch {
+		case c.Acknowledged():
+			v.Longest = max(v.Longest, c.Waited())
+		case r.metFullVolume(c) || r.metFlood(c):
+		case c.Channel != history.Response && (steps[at].Start < whole.Start.Add(arrivalTime) || steps[at].Start.Add(grace) < c.End):
+			cut++
+		default:
+			v.violate("%s%s", describe(c), r.pressure(c.Span))
+		}
+	}
+	v.Evidence = fmt.Sprintf("calls during drains and orderly restarts, the slowest in %v; %d sessions were cut that had no grace left", v.Longest.Round(time.Millisecond), cut)
+}
+
+// arrivalTime is how long after its start a call may still be on its way in.
+const arrivalTime = 100 * time.Millisecond
+
+// plannedSteps returns the drains and orderly stops, in the order of their starts.
+func (r *run) plannedSteps() (steps []history.Span) {
+	for _, f := range r.Faults {
+		if f.Kind == history.Restart || f.Kind == history.Reboot {
+			steps = append(steps, history.Span{Start: f.Start, End: f.End.Add(aftermath)})
+		}
+	}
+	for _, o := range r.Orders {
+		if o.Verb == history.Drain {
+			steps = append(steps, o.Span)
+		}
+	}
+	slices.SortFunc(steps, func(a, b history.Span) int { return cmp.Compare(a.Start, b.Start) })
+	return steps
+}
+
+// cameToStoppingNode reports whether a load balancer would have had the node out of its rotation.
+func (r *run) cameToStoppingNode(node string, at history.Time) bool {
+	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
+		return f.Stops(node) && f.Start < at.Add(arrivalTime) && at <= cmp.Or(f.Rejoined, f.End.Add(aftermath))
+	})
+}
+
+// metFlood reports whether a call was turned away from an app that had more than it could answer.
+func (r *run) metFlood(c *history.Call) bool {
+	return (refused(c) || c.Channel == history.WebSocket && c.Opened == 0) &&
+		r.ordered(history.Flood, c.Stack, history.Span{Start: c.Start.Add(-aftermath), End: c.End})
+}
