@@ -90,8 +90,8 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 		}
 		return reply{m.answerHere(ask.ID), m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
 	}
-	if m.servesSite(ctx, ask) {
-		return reply{Answer: m.answerHere(ask.ID)}, nil
+	if isSite, err := m.servesSite(ctx, ask); isSite {
+		return reply{Answer: m.answerHere(ask.ID)}, err
 	}
 	if got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay); refusalOf(err) == 0 {
 		return got, err

@@ -11,6 +11,9 @@ func (m *Manager) Site(ctx context.Context, ask Ask) (_ app.Release, isSite bool
 	if !m.seemsSite(ask.ID) {
 		return app.Release{}, false, nil
 	}
+	if m.ctx.Err() != nil { // each answer would renew an entry's trust in a node that is about to close its streams
+		return app.Release{}, true, Unavailable(declined(errLeaving))
+	}
 	state, err := m.Confirmed(ctx, ask.ID)
 	if err == nil && !ask.isFor(state) {
 		return app.Release{}, false, ErrUnknownDomain
@@ -26,10 +29,10 @@ func (m *Manager) seemsSite(id app.ID) bool {
 }
 
 // servesSite reports whether the ask needs no wake. Without a quorum it fails as any other does.
-func (m *Manager) servesSite(ctx context.Context, ask Ask) bool {
+func (m *Manager) servesSite(ctx context.Context, ask Ask) (bool, error) {
 	if ask.Wake != app.Web {
-		return false
+		return false, nil
 	}
-	_, isSite, _ := m.Site(ctx, ask)
-	return isSite
+	_, isSite, err := m.Site(ctx, ask)
+	return isSite, err
 }

@@ -1,6 +1,6 @@
-# A request for a static site that is sent to a node just as it ends an orderly stop can get a 502.
+# A request that was sent to a node just as it ended an orderly stop could get a 502.
 
-Status: partly fixed. Rank C.
+Status: fixed. Rank C.
 
 **How it showed.** `TestRestartingWholeZonesLosesNoRequestAndNoImage` failed once in CI, half a second into a zone's stop. The entry logged "read response: unexpected EOF". Six copies of that test, run side by side for six minutes, repeated it once.
 
@@ -14,7 +14,9 @@ The entry cannot tell that from a crash. A stop that takes under 500 ms is insid
 | Writing a refusal into each idle stream before closing it | It needs no clock, but misses streams that are dialled and not yet accepted |
 | Repeating the request | It may have reached the app |
 
-**What remains,** by a second reader, a model. A stopping node goes on answering for static sites, and each answer renews the trust. `Manager.Site` should decline once the node closes.
-An entry that stalls for half a second between choosing the home and writing can still meet the close.
+**Static sites,** found by a second reader, a model. A stopping node went on answering for them, and each answer renewed the trust. `Manager.Site` now declines once the node's stacks have left.
+Declining from the start of the stop would refuse a single node's visitors for as long as its other apps take to sleep.
 
-**Test.** `TestAHomeThatStopsDropsNoRequestThatWasOnItsWay`. Without the fix its first version got a 502 in 20 of 20 runs.
+**What remains.** An entry that stalls for half a second between choosing the home and writing can still meet the close.
+
+**Test.** `TestAHomeThatStopsDropsNoRequestThatWasOnItsWay`. Without the fix its first version got a 502 in 20 of 20 runs. `TestAStopOfASitesHomeFailsNoRequest` got one too without its fix, and none in 10 runs with it.
