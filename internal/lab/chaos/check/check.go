@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
@@ -212,7 +214,11 @@ func (r *run) ordered(verb history.Verb, target string, span history.Span) bool 
 func (r *run) entranceFailed(c *history.Call) bool {
 	const startUp = 2 * time.Second // until it listens again, and the client's old connections are gone
 	span := history.Span{Start: c.Start.Add(-startUp), End: c.End}
-	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool { return f.Stops(c.Node) && f.Overlaps(span) })
+	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
+		// A busy machine starts a node more slowly. One that does not listen yet has taken nothing.
+		notYetListening := f.Start <= c.Start && c.Start < f.Rejoined && strings.HasSuffix(c.Error, syscall.ECONNREFUSED.Error())
+		return f.Stops(c.Node) && (f.Overlaps(span) || notYetListening)
+	})
 }
 
 // groupBy keeps the order of the calls, and leaves out those without a key.

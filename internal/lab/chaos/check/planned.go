@@ -13,7 +13,7 @@ import (
 const grace = 10 * time.Second
 
 // checkPlanned lets no drain, orderly restart or prepared reboot refuse or break off a request, nor cut a
-// session that was open before it and still had its grace. That includes those that a stopping node's own proxy had taken.
+// session that was open before it and still had its grace. A stopping node answers the requests that its own proxy had taken, and cuts those sessions.
 func checkPlanned(r *run, v *Verdict) {
 	steps, cut := r.plannedSteps(), 0
 	for _, c := range r.Calls {
@@ -27,10 +27,15 @@ func checkPlanned(r *run, v *Verdict) {
 		case c.Acknowledged():
 			v.Longest = max(v.Longest, c.Waited())
 		case r.metFullVolume(c) || r.metFlood(c):
-		case c.Channel != history.Response && (steps[at].Start < whole.Start.Add(arrivalTime) || steps[at].Start.Add(grace) < c.End):
+		case c.Channel != history.Response && (r.cameToStoppingNode(c.Node, c.End) || steps[at].Start < whole.Start.Add(arrivalTime) || steps[at].Start.Add(grace) < c.End):
 			cut++
 		default:
 			v.violate("%s%s", describe(c), r.pressure(c.Span))
+		}
+	}
+	for _, o := range r.Orders {
+		if o.Verb == history.PrepareReboot && o.Error != "" && !r.disturbed(o.Span, history.Restart, history.Reboot) {
+			v.violate("%v %s %s: %.200s%s", o.Start, o.Verb, o.Target, o.Error, r.pressure(o.Span))
 		}
 	}
 	v.Evidence = fmt.Sprintf("calls during drains and orderly restarts, the slowest in %v; %d sessions were cut that had no grace left", v.Longest.Round(time.Millisecond), cut)

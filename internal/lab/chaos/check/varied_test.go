@@ -47,6 +47,12 @@ func (s *script) silenceAfterPause(d time.Duration) {
 	c.Error, c.End = "reset", c.Start.Add(12*time.Second+d)
 }
 
+func (s *script) callDuringSlowStart() *history.Call {
+	s.fault(history.Kill, time.Second, "n0")
+	s.Faults[0].Rejoined = s.pass(5 * time.Second).End.Add(time.Second)
+	return s.send(witness.Read)
+}
+
 func (s *script) holdImage(d time.Duration) {
 	s.Looks = append(s.Looks, &history.Look{At: s.now.Add(d), Held: []history.Held{{Since: s.now}}})
 }
@@ -85,6 +91,12 @@ func TestEachViolationOfAVariedLoadIsReported(t *testing.T) {
 			c := s.call(witness.CacheRead)
 			c.Reply.Arrival.Boot, c.Reply.Filling = 2, 2
 		}, check.CacheKept},
+		"a node that is slow to listen":                     {func(s *script) { s.callDuringSlowStart().Error = "connect: connection refused" }, ""},
+		"a node that is slow to start, and drops a request": {func(s *script) { s.callDuringSlowStart().Error = "EOF" }, check.Outcomes},
+		"a reboot that could not be prepared": {func(s *script) {
+			s.begin(history.PrepareReboot, "n1", time.Second)
+			s.Orders[0].Error = "timeout"
+		}, check.Planned},
 		"a refusal by a flooded app": {func(s *script) {
 			s.begin(history.Flood, stack, time.Minute)
 			fail(s.send(witness.Read), 503)

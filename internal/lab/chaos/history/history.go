@@ -141,21 +141,22 @@ type Verb string
 
 // The verbs.
 const (
-	Sleep   Verb = "sleep"
-	Deploy  Verb = "deploy"
-	Drain   Verb = "drain"
-	Move    Verb = "move"
-	Backup  Verb = "backup"
-	Command Verb = "run"
-	Point   Verb = "point" // a name or a domain at a new app
-	Flood   Verb = "flood" // a stack with more requests than its app can answer
+	Sleep         Verb = "sleep"
+	Deploy        Verb = "deploy"
+	Drain         Verb = "drain"
+	Move          Verb = "move"
+	Backup        Verb = "backup"
+	Command       Verb = "run"
+	Point         Verb = "point" // a name or a domain at a new app
+	PrepareReboot Verb = "prepare-reboot"
+	Flood         Verb = "flood" // a stack with more requests than its app can answer
 )
 
 // Order is one use of a verb.
 type Order struct {
 	Span
 	Verb    Verb   `json:"verb"`
-	Target  string `json:"target"`            // a stack, for Drain a node, and for Point a host
+	Target  string `json:"target"`            // a stack, for Drain and PrepareReboot a node, and for Point a host
 	Release string `json:"release,omitempty"` // what the deployed app will call itself
 	// Left lists the stacks that still had a replica on a node when its drain had returned.
 	Left []string `json:"left,omitempty"`

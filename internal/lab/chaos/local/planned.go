@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 
@@ -25,7 +24,13 @@ func (s *strike) reboot() error {
 	api := client.New(s.others[0].API, s.dev.Token)
 	defer api.Close()
 	return s.during(history.Reboot, "", []*node{s.victim}, func() error {
-		return errors.Join(api.PrepareReboot(ctx, s.victim.Name, io.Discard), s.restart())
+		order := history.Order{Span: history.Span{Start: history.Now()}, Verb: history.PrepareReboot, Target: s.victim.Name}
+		if err := api.PrepareReboot(ctx, s.victim.Name, io.Discard); err != nil {
+			order.Error = err.Error()
+		}
+		order.End = history.Now()
+		s.record.Add(history.Entry{Order: &order})
+		return s.restart()
 	})
 }
 
