@@ -48,6 +48,8 @@ type Options struct {
 	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 	// Varied is off because it adds four apps, which short runs have no time for. Turn it on for long ones: see journal/runs/mid-round-check.md.
 	Varied bool `help:"Add slow requests, uploads, long WebSockets, three stacks with jobs, and a static site."`
+	// RewindEvery is off so that a seed's load stays what it was. Turn it on to check points: see journal/design/points.md.
+	RewindEvery time.Duration `help:"About how often to mark and rewind one more app, which is written to meanwhile. 0: never."`
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 }
@@ -92,6 +94,7 @@ type driver struct {
 	record           *history.Writer
 	web              *http.Client
 	lastID           atomic.Int64
+	rewinder         *rewinder // may be nil
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
 	// missedFills counts the fills since the last that was answered.
@@ -197,6 +200,12 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			return d.deploy(ctx, d.nodes[0], s, change)
 		})
 	}
+	if opts.RewindEvery > 0 {
+		deploys.Go(func() (err error) {
+			d.rewinder, err = d.newRewinder(ctx)
+			return err
+		})
+	}
 	d.busy, d.resting, d.working = d.stacks[:opts.Stacks], d.stacks[opts.Stacks:visited], d.stacks[visited:]
 	header.Stacks, header.Working = d.names, d.names[visited:]
 	record.Add(history.Entry{Header: &header})
@@ -271,6 +280,9 @@ func (d *driver) drive(ctx context.Context) {
 		start(func(random *rand.Rand) { d.orderBackups(ctx, random) })
 		start(func(random *rand.Rand) { d.orderCommands(ctx, random) })
 		start(func(random *rand.Rand) { d.passNames(ctx, random) })
+	}
+	if d.rewinder != nil {
+		start(func(random *rand.Rand) { d.rewinder.run(ctx, random) })
 	}
 	if d.opts.Varied {
 		for _, s := range d.busy {

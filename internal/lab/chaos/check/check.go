@@ -35,6 +35,7 @@ const (
 	Backups      = "backups"
 	Names        = "names"
 	FileOrder    = "file-order"
+	Points       = "points"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -76,6 +77,7 @@ var promises = []struct {
 	{Backups, false, checkBackups},
 	{Names, false, checkNames},
 	{FileOrder, false, checkFileOrder},
+	{Points, false, checkPoints},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
