@@ -151,7 +151,7 @@ func (d *driver) ask(via *entrance, call *history.Call) (*http.Response, []byte,
 			request.ContentLength = -1
 		}
 	}
-	return d.fetch(request, d.host(call.Stack))
+	return d.exchange(request, d.host(call.Stack))
 }
 
 func (d *driver) host(stack string) string { return stack + "." + d.domain }
@@ -161,7 +161,7 @@ func (d *driver) post(ctx context.Context, via *entrance, host, path string, con
 	if err != nil {
 		return nil, nil, err
 	}
-	return d.fetch(request, host)
+	return d.exchange(request, host)
 }
 
 func newPost(ctx context.Context, via *entrance, path string, content any) (*http.Request, error) {
@@ -172,8 +172,8 @@ func newPost(ctx context.Context, via *entrance, path string, content any) (*htt
 	return http.NewRequestWithContext(ctx, http.MethodPost, "http://"+via.HTTP+path, bytes.NewReader(encoded))
 }
 
-// fetch returns a response if one began, even with an error.
-func (d *driver) fetch(request *http.Request, host string) (*http.Response, []byte, error) {
+// exchange returns a response if one began, even with an error.
+func (d *driver) exchange(request *http.Request, host string) (*http.Response, []byte, error) {
 	request.Host = host
 	response, err := d.web.Do(request)
 	if err != nil {

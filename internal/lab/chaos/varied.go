@@ -102,7 +102,7 @@ func (d *driver) getPage(via *entrance) (*http.Response, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return d.fetch(request, d.host(d.site.name))
+	return d.exchange(request, d.host(d.site.name))
 }
 
 func (d *driver) Press(ctx context.Context, random *rand.Rand, name string) {
