@@ -4,7 +4,7 @@ Status: fixed. Rank C.
 
 **Found by** a tester under load, a model.
 
-**Cause.** A latecomer left the count of users first, and the latecomers after. In between it passed for the last of the earlier requests. This may be the 502 of [two misses](../open/two-misses-in-long-run.md).
+**Cause.** A latecomer left the count of users first, and the latecomers after. In between it passed for the last of the earlier requests. This may be the 502 of [two misses](../fixed/two-misses-in-long-run.md).
 
 **Fix.** Both change under one lock.
 

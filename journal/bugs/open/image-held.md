@@ -14,3 +14,6 @@ The benchmark's programs are not known to do that, so this stays open. A stub th
 
 **Test.** `cluster/image_stays_open.py` in `test/known` tries it with wakes that are given up, moves, and nodes that are paused meanwhile. It has not shown the bug in 252 sleeps and moves, nor did an earlier script in 3,149.
 It did report the files of an app that we left awake. Neither looks at processes or the page cache, which the benchmark also waits for.
+
+`tidelab chaos` now looks at the nodes' open files before each fault. In [89 looks over an hour](../../runs/mid-round-check.md), with about 1,600 wakes on the rewritten pager, no idle image was open at two looks in a row.
+Its apps are small, and so mostly loaded whole, and it too sees no stubs or mappings. So this stays open until a long benchmark has run without it.

@@ -15,5 +15,9 @@ That took 1 s at a load of 50.
 
 The life cycle is not the likely cause: in `TestPlannedStepsUnderFaults` every call must end by its deadline. That has no proxy and no real sandbox.
 
+**Seen again** [on `0cdd2975`](../../runs/mid-round-check.md), at a load of about 200: 28 requests of 222,235, all to the busiest stack within ten seconds. All 28 are in the app's log, so the proxy had dropped none.
+One replica's disk had just been rolled back, and the home was being drained. Other requests of those seconds were answered after 25 s, or got 502 when the stack lost its quorum. That is [the wait behind slow commits](stuck-disk-hangs.md), which has no limit.
+The checker used to excuse any silence of a node that had been paused. `ends` no longer does, and found no request that a resumed node left unanswered.
+
 **Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. It has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.
 With its patience cut to 3 s it did report some. In `test/chaos` such a request breaks `outcomes`, and fails the test.

@@ -94,6 +94,7 @@ func TestEachViolationOfAVariedLoadIsReported(t *testing.T) {
 		"a node that is slow to listen":                     {func(s *script) { s.callDuringSlowStart().Error = "connect: connection refused" }, ""},
 		"a node that is slow to start, and drops a request": {func(s *script) { s.callDuringSlowStart().Error = "EOF" }, check.Outcomes},
 		"a reboot that could not be prepared": {func(s *script) {
+			s.fault(history.Reboot, time.Second, "n1")
 			s.begin(history.PrepareReboot, "n1", time.Second)
 			s.Orders[0].Error = "timeout"
 		}, check.Planned},
