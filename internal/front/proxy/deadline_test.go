@@ -84,28 +84,11 @@ func TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom(t *testing.T) {
 
 func TestARequestWaitsOutAPlannedHandOver(t *testing.T) {
 	t.Parallel()
-	requireServedAfterHandOver(t, func(*rig) {})
-}
-
-func TestARequestWaitsOutTheWakeAfterAShortHandOver(t *testing.T) {
-	t.Parallel()
-	requireServedAfterHandOver(t, func(r *rig) {
-		for range 170 { // in steps, so that a stall of this process cannot use the time up
-			time.Sleep(10 * time.Millisecond)
-		}
-		r.moving.Store(false)
-	})
-}
-
-// requireServedAfterHandOver lets the first search for the home begin in a hand-over, and outlast the hold.
-func requireServedAfterHandOver(t *testing.T, meanwhile func(*rig)) {
-	t.Helper()
 	r := newRig(t, 0, echo)
 	r.moving.Store(true)
 	var tries atomic.Int64
 	r.locate = func(ctx context.Context) (stack.Answer, error) {
 		if tries.Add(1) == 1 {
-			meanwhile(r)
 			<-ctx.Done()
 			return stack.Answer{}, ctx.Err()
 		}

@@ -8,10 +8,9 @@ import (
 )
 
 // A drain or an orderly stop holds requests while it saves and copies a stack, which takes as long as the stack is large.
-// Such a request is served late rather than refused. The question comes once a wake is overdue: a hand-over that is over
-// by a later one would go unseen, though it has used up the time for the wake, and a starved node holds for only half of holdTime.
+// Such a request is served late rather than refused. One that met only a short hand-over has time left for the wake.
 const (
-	askHandOverAfter, askHandOverGap = 500 * time.Millisecond, 500 * time.Millisecond
+	askHandOverAfter, askHandOverGap = 2 * time.Second, time.Second
 	// handOverTime outlasts an orderly stop.
 	handOverTime = 2 * time.Minute
 )

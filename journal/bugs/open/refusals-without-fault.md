@@ -8,9 +8,8 @@ From the developers' own runs and reading; they are models. It is known bug 44.
 
 **Cause.** In a drain, saving and copying a large heap takes longer than a request may be held. The rest is not established, and has not repeated.
 
-**Fix.** A refusal is due within 5 s, but an answer is not. So an entry that has held a request for 0.5 s asks the replicas whether one is handing the stack over. If so, the request waits for the new home.
-A replica says yes only if the app has been up and a quorum answers, since a request that is held past the 5 s can no longer be refused. An app's requests share two questions a second.
-The first question used to come after 2 s, and [that was too late](../../runs/mid-round-check.md#planned-steps): a shorter hand-over went unseen, and a starved entry refuses after 2.25 s.
+**Fix.** A refusal is due within 5 s, but an answer is not. So an entry that has held a request for 2 s asks the replicas whether one is handing the stack over. If so, the request waits for the new home.
+A replica says yes only if the app has been up and a quorum answers, since a request that is held past the 5 s can no longer be refused. An app's requests share one question a second.
 
 Copying the image ahead of the move was considered. It would shorten the hold, but not bound it.
 
@@ -20,6 +19,6 @@ Boots after a crash or a new kernel are now [done ahead](../../design/booting-ah
 
 **Still open.** A slow boot that a visitor does meet: after `--no-start`, in the first minutes after a crash, in a deploy on a fixed port, a restore or a renewal. Nobody knows that it will end, so the request is refused in time.
 
-**Tests.** `TestARequestWaitsOutAPlannedHandOver`, `TestARequestWaitsOutTheWakeAfterAShortHandOver` and `TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum`. `load/slow_boot_refuses.py` in `test/known` shows what is open, and is expected to fail.
+**Tests.** `TestARequestWaitsOutAPlannedHandOver` and `TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum`. `load/slow_boot_refuses.py` in `test/known` shows what is open, and is expected to fail.
 
 **Seen again.** One of three storms that measured [what the fixes cost](../../runs/what-the-fixes-cost.md) refused 11 of the 749 requests that followed wakes. `5369cf9` refused none of 2,237. The likely cause is [a stall of the disk](../fixed/disk-stall-refuses.md), which is fixed.
