@@ -117,6 +117,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-log-and-folders](runs/breaking-log-and-folders.md) | The log of format 4 lost nothing. Persisted folders lost data in three ways, all fixed, and a timer's query now loses its race with the first request more often. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
+| Tests and measurements | [check-on-five-machines](runs/check-on-five-machines.md) | In 27 minutes of faults on separate machines `68dcb90` lost nothing, and missed three deadlines. |
 | Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
@@ -126,6 +127,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times for 3,000 nodes, 400,000 apps and the storm with machines killed; rehearsed, not yet run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
+| Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
@@ -157,8 +159,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory takes over 500 ms to wake. | open |
 | [slow-takeover](bugs/open/slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched. | partly fixed |
+| [starved-hand-over-refuses](bugs/open/starved-hand-over-refuses.md) | C9 | On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over | open |
 | [stuck-disk-hangs](bugs/open/stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move | partly fixed |
-| [two-misses-in-long-run](bugs/open/two-misses-in-long-run.md) | C9 | In half an hour of mixed faults, one held job ran 25 s late, and one request got 502 during `prepare-reboot`. | open |
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | open |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
@@ -179,7 +181,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
-| [stopping-home-drops-request](bugs/open/stopping-home-drops-request.md) | C | A request for a static site that is sent to a node just as it ends an orderly stop can get a 502. | partly fixed |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
 
 ### Fixed
@@ -407,6 +408,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [reset-unseen](bugs/fixed/reset-unseen.md) | C9 | A client's reset went unseen if it had sent more, and its request kept the stack awake | fixed |
 | [sent-to-dead-home](bugs/fixed/sent-to-dead-home.md) | C9 | A request that came just after its app's home had died got a 502 that was not safe to retry | fixed |
 | [stale-disk-estimate](bugs/fixed/stale-disk-estimate.md) | C9 | After one busy moment, wakes could avoid a node for good. | fixed |
+| [two-misses-in-long-run](bugs/fixed/two-misses-in-long-run.md) | C9 | In half an hour of mixed faults, one held job ran 25 s late, and one request got 502 during `prepare-reboot`. | closed |
 | [full-database-stuck](bugs/fixed/full-database-stuck.md) | C10 | A full database could refuse the `TRUNCATE` or `VACUUM` that would make room. | fixed |
 | [cgroup-name-comes-again](bugs/fixed/cgroup-name-comes-again.md) | C11 | A node could fail to start because another removed its cgroup as a dead node's | fixed |
 | [chaos-ignores-checks](bugs/fixed/chaos-ignores-checks.md) | C11 | The chaos test ignored ten of its checks, and passed or skipped where it could not make a slow disk | fixed |
@@ -466,6 +468,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
 | [stop-outlasts-grace](bugs/fixed/stop-outlasts-grace.md) | C | A stop that meets a deploy, a stubborn old version and long polls runs out of time, and loses the cache. | fixed |
 | [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
+| [stopping-home-drops-request](bugs/fixed/stopping-home-drops-request.md) | C | A request that was sent to a node just as it ended an orderly stop could get a 502. | fixed |
 | [stopping-node-blames-directory](bugs/fixed/stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | fixed |
 | [stopping-node-says-canceled](bugs/fixed/stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | fixed |
 | [supervisor-uses-apps-variables](bugs/fixed/supervisor-uses-apps-variables.md) | C | The workers' supervisor depended on the app's `PATH`, and overwrote some of its variables | fixed |

@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests.
 
-The tester is a model that had written none of the code. It extended `tidelab chaos` and made two fixes, so those have had no second reader. To repeat it: `make build`, then `scripts/check-promises DIR`.
+The tester is a model that had written none of the code. It extended `tidelab chaos` and made one fix, so those have had no second reader. To repeat it: `make build`, then `scripts/check-promises DIR`.
 
 **The machine** had 32 cores, of which its host took up to half, and other work kept its load at 140 to 240. All nodes' data was on a tmpfs: in ext4 loop devices for faults, and plain otherwise.
 Over ten minutes, some task waited for a processor 25 to 57% of the time, and for a disk 9 to 14%. So the misses go with a lack of processors more than of disk. None is excused, and **no run shows the deadlines on a quiet machine**.
@@ -31,7 +31,7 @@ Over ten minutes, some task waited for a processor 25 to 57% of the time, and fo
 
 | Run | Seed | Minutes | Steps | Requests | Acknowledged writes |
 |---|---|---|---|---|---|
-| The checker as it was | 3601 | 12 | 36 faults | 113,936 | 59,121 |
+| The checker as it was | 3601 | 12 | 34 faults | 113,936 | 59,121 |
 | Faults, on six nodes in three zones | 3602 | 29.5 | 50 faults, 2 floods, 20 drains, 225 deploys | 222,235 | 80,984 |
 | Planned steps | 3201 | 30 | 45 restarts, 9 of them after `prepare-reboot`; 26 drains, 187 moves, 286 sleeps, 279 deploys | 218,235 | 98,618 |
 | A rolling upgrade from `193cba1` | 1931 | 4.5 | 6 restarts, 3 drains, 39 deploys | 13,374 | 8,038 |
@@ -46,8 +46,16 @@ The upgrade lost no cache or memory and gave no 502, but 21 calls broke `planned
 ## Planned steps
 
 There was no 502, and no cache or memory was lost but for the boots that `prepare-reboot` orders. Many of the refusals came after 2.3 s.
-A starved entry halves its hold to 2.25 s, and asked only after 2 s whether a hand-over was the cause. A hand-over that had ended by then went unseen too. It now asks after 0.5 s.
-That costs up to six small calls a second for each app whose wake is overdue. RERUN
+A starved entry halves its hold to 2.25 s, and asks only after 2 s whether a hand-over is the cause. A hand-over that has ended by then goes unseen too.
+
+**Asking after 0.5 s was tried, in `638c392f`, and taken out.** The machine was busier by then, and the code had other changes, so these runs condemn it no more than they support it.
+But a request that waits for a hand-over can no longer be refused in time, and that promise comes first.
+
+| With the earlier question, on `964d6358` | Result |
+|---|---|
+| 11.5 minutes of planned steps, seed 3202 | 471 of 81,343 calls broke `planned`, nine with a 502. One cache and one app's memory were lost, and none of 33,960 writes |
+| `TestNothingFailsBetweenOrDuringOrderlyRestarts` | It failed, with 138 late refusals of up to 35 s, 339 times 502, and a lost cache |
+
 
 The [502 of a static site](../bugs/fixed/stopping-home-drops-request.md) did not show at 40 requests a second. A test with 16 busy clients showed it in 4 of 4 runs, and it is fixed.
 
@@ -67,11 +75,12 @@ Two rules were wrong, and the figures above are without them. A node that took o
 And the first `planned` wanted a WebSocket to outlive the node that it had entered by, which the manual does not promise: one case.
 
 **It can fail.** Seven faults were planted in copies of the upgrade's record, and each was reported under its promise: a lost row, a stale read, an old cache value, a doubled append, a refused one that took effect, a shortened file and a boot.
-Unit tests plant each new kind of violation. GUARDS
+Unit tests plant each new kind of violation. Of the four builds that lack a guard, three were caught in time. SPEND
 
 ## Earlier releases
 
-EARLIER
+On one node, an app that slept under `8e5cc0a` or `c14f7b6` woke from its image under `0cdd2975`, with its memory, cache, rows and file. The tests that start `5369cf9` and `193cba1` pass.
+The rolling upgrades from `8e5cc0a` and `c14f7b6` **failed, twice each**: a request was refused at the first stop, while every node still ran the earlier release. So mixed clusters with those two were not checked.
 
 ## The earlier finds
 
@@ -82,12 +91,12 @@ FINDS
 | `mend_deletes_good_files` | Yes for the loss: it tries each count of free descriptors from 0 to 11, where the script needed a race. It has no real node |
 | `folders_dated_1970` | For the cause: folders keep their dates. No test deploys a second release under Bootsnap |
 | `mremap_fails_after_wake` | Stricter: three layouts, and a clean stop does not pass |
-| `wake_rings_only_once` | Not quite. Its tests show that a wake which has passed is sealed with a new time, but none moves the stack and sees the job run |
+| `wake_rings_only_once` | The script itself was right this time, so keep it. Its tests show that a wake which has passed is sealed with a new time, but none moves the stack and sees the job run |
 | `reset_socket_fails_restart` | **No.** The script wants memory and cache, and the test wants a boot and the cache. The promise was narrowed by [a decision](../bugs/fixed/reset-socket-fails-save.md) |
 
 ## The simulation
 
-SIM
+Only 1,400 of the 10,000 seeds ran, as each 250 took up to five minutes. All passed: 600 of `TestPlannedSteps`, 300 under faults and 500 of `TestLifeCycle`, each from seed 100001.
 
 ## Not checked
 

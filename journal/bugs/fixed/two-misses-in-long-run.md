@@ -13,5 +13,5 @@ Status: closed. Rank C9.
 
 **Test.** The 502 fits [a fault that is fixed](../fixed/stop-cuts-slow-request.md). `TestPlannedSteps` now prepares reboots, and fails if a request that has reached its app is broken off. `tidelab chaos --varied` checks jobs.
 
-**Closed** without a trace of either cause, since the life cycle has been rebuilt and [neither repeated](../../runs/mid-round-check.md) on `0cdd2975`. Nine prepared reboots and 45 restarts gave no 502 in 218,235 requests.
+**Closed** without a trace of either cause, since the life cycle has been rebuilt and [neither repeated](../../runs/mid-round-check.md) on `0cdd2975`. Nine prepared reboots and 45 restarts gave no 502 in 218,235 requests. A later run had some at the end of a stop, which are [filed apart](../open/starved-hand-over-refuses.md).
 Of 203 jobs, 197 met a forced sleep, a planned step or a fault, and none was late. That check allows a job 14 s after a forced sleep or a planned step, and 10 s after a fault, so one that waits for a node's return would pass.
