@@ -54,7 +54,7 @@ But a request that waits for a hand-over can no longer be refused in time, and t
 | With the earlier question, on `964d6358` | Result |
 |---|---|
 | 11.5 minutes of planned steps, seed 3202 | 471 of 81,343 calls broke `planned`, nine with a 502. One cache and one app's memory were lost, and none of 33,960 writes |
-| `TestNothingFailsBetweenOrDuringOrderlyRestarts` | It failed, with 138 late refusals of up to 35 s, 339 times 502, and a lost cache |
+| `TestNothingFailsBetweenOrDuringOrderlyRestarts` | It failed, with 138 late refusals of up to 35 s, 339 times 502, and a lost cache. Without the change it passed, though with 342 refusals, and on a plain tmpfs where the first had a shared loop device |
 
 
 The [502 of a static site](../bugs/fixed/stopping-home-drops-request.md) did not show at 40 requests a second. A test with 16 busy clients showed it in 4 of 4 runs, and it is fixed.
@@ -75,7 +75,8 @@ Two rules were wrong, and the figures above are without them. A node that took o
 And the first `planned` wanted a WebSocket to outlive the node that it had entered by, which the manual does not promise: one case.
 
 **It can fail.** Seven faults were planted in copies of the upgrade's record, and each was reported under its promise: a lost row, a stale read, an old cache value, a doubled append, a refused one that took effect, a shortened file and a boot.
-Unit tests plant each new kind of violation. Of the four builds that lack a guard, three were caught in time. SPEND
+Unit tests plant each new kind of violation. Of the four builds that lack a guard, three were caught in time. The test of `spend` ran out of time twice. It needs a wake from an image between two kills, which this machine seldom managed:
+of two runs by hand, one had no such wake, and the other had two and was caught.
 
 ## Earlier releases
 
@@ -84,7 +85,13 @@ The rolling upgrades from `8e5cc0a` and `c14f7b6` **failed, twice each**: a requ
 
 ## The earlier finds
 
-FINDS
+Two at a time, 129 of 230 scripts gave a verdict before the time was up, and 125 were right. Those of storage, apps, tenants and outside, most of cluster's, and the three slow ones did not run.
+
+| Not right | Why |
+|---|---|
+| `reset_socket_fails_restart`, `mremap_fails_after_wake` | Outdated, [as before](earlier-finds.md#outdated) |
+| proxy's `load` | 5 of 1,541 requests were refused beside moves, in a minute in which both long runs refused some too. It was not repeated |
+| `wake_not_taken_back` | **It shows its bug again**, twice in two runs, and is right at `193cba1`. By reading, that is the price of `4fe5d76e`: a wake stands if the app is put to sleep just after it woke. It costs one needless wake |
 
 | Outdated script | Is its replacement as strict? By reading |
 |---|---|

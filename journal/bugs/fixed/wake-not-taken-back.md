@@ -11,6 +11,6 @@ asked for it.
 
 **Fix.** The queues of an app with workers are now always read, so the cache's sleep is no reason to keep the earlier time.
 
-**Cost.** None.
+**What came back.** Since `4fe5d76e` a wake stands if the app is told to sleep just after it has woken, as it may not have had time to ask again. So [the find shows again](../../runs/mid-round-check.md#the-earlier-finds), and the app is woken once for nothing.
 
 **Test.** `TestAnEarlierWakeStandsUntilTheAppCouldHaveTakenItBack`. The find was `wake_not_taken_back`.
