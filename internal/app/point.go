@@ -82,13 +82,3 @@ func CheckLabel(label string) error {
 	}
 	return nil
 }
-
-// Archived says how far the archive has come with an app.
-type Archived struct {
-	// Point is the newest that it holds, or 0.
-	Point uint64    `json:"point"`
-	Time  time.Time `json:"time,omitzero"`
-	// Lag is how long the next point has waited.
-	Lag     time.Duration `json:"lag_ns"`
-	Failure string        `json:"failure,omitempty"`
-}

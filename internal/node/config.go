@@ -26,10 +26,6 @@ type Config struct {
 	KeyFile   string `type:"path" help:"File with the cluster key. Default: DIR/key, which a node that founds a cluster makes."`
 	TokenFile string `type:"path" help:"File with the API token. Default: one derived from the key, written to DIR/token."`
 
-	// Archive lets apps outlive the cluster. It is off because it needs a store and a key. Turn it on wherever data matters: see journal/design/archive.md.
-	Archive        string `placeholder:"URL" help:"Upload every app's points to s3://BUCKET/PREFIX?endpoint=URL, or to a folder."`
-	ArchiveKeyFile string `type:"path" help:"File with the key that encrypts the archive. Keep a copy outside the cluster."`
-
 	HTTPS  string       `name:"https" placeholder:"ADDR" help:"Address of the proxy for HTTPS. Default: none."`
 	APITLS bool         `name:"api-tls" help:"Serve the API over TLS, with a --tls-cert."`
 	Certs  certs.Config `embed:""`

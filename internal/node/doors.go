@@ -80,7 +80,6 @@ func (n *node) serve(d *doors, token string) {
 	n.serveProxy(d, router)
 
 	calls := api.New(api.Options{
-		Archiver: n.archiver, OpenArchive: n.config.openArchive,
 		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Builder: n.builder, Router: router, Domains: domains, Token: token,
 		CheckNewHost: d.certs.CheckHost,
 	})

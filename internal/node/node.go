@@ -18,7 +18,6 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
-	"tidewell/internal/stack/archive"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/preboot"
@@ -48,7 +47,6 @@ type node struct {
 	files     *standby.Files
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
-	archiver  *archive.Archiver // may be nil
 }
 
 // Run runs a node until ctx ends, and then hands its stacks over.
@@ -180,18 +178,12 @@ func (n *node) startStacks() (err error) {
 	n.metrics.Watch(n.cluster, n.stacks)
 	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
 	peer.Handle(peers, inheritLogCall, n.inheritLog)
-	if err := n.newArchiver(); err != nil {
-		return err
-	}
 	n.ledgers.Attach(replicaHooks{n.stacks, n})
 	close(n.wired)
 	go copier.Serve(n.ctx)
 	go n.schedules.Run(n.ctx)
 	go n.schedules.Revive(n.ctx, func(id peer.ID) bool { return !n.cluster.Members.Lost(id, 0) })
 	go n.keepSweeping()
-	if n.archiver != nil {
-		go n.archiver.Run(n.ctx)
-	}
 	go renewal.Run(n.ctx, renewal.Options{
 		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
 		Boots: &preboot.Booter{Stacks: n.stacks, Lost: n.cluster.Members.Lost, Logger: n.logger},

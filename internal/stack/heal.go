@@ -25,7 +25,7 @@ func (m *Manager) FetchBlock(ctx context.Context, id app.ID, part app.Part, bloc
 }
 
 func (m *Manager) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBlock) (block []byte, err error) {
-	err = m.WithMachine(wanted.ID, func(machine *ledger.Machine) error {
+	err = m.withMachine(wanted.ID, func(machine *ledger.Machine) error {
 		store, err := machine.Volume(wanted.Part)
 		if err == nil {
 			block, err = store.ReadBlock(wanted.Block)
@@ -35,8 +35,8 @@ func (m *Manager) serveVolumeBlock(_ context.Context, _ peer.ID, wanted volumeBl
 	return block, err
 }
 
-// WithMachine keeps this node's replica loaded while use runs.
-func (m *Manager) WithMachine(id app.ID, use func(*ledger.Machine) error) error {
+// withMachine keeps this node's replica loaded while use runs.
+func (m *Manager) withMachine(id app.ID, use func(*ledger.Machine) error) error {
 	log, err := m.Groups.Open(directory.GroupID(id))
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func (m *Manager) scrubForever() {
 
 // scrub does not wake the stack.
 func (m *Manager) scrub(id app.ID) error {
-	return m.WithMachine(id, func(machine *ledger.Machine) error { return machine.Scrub(pacedDiscard{m, id}) })
+	return m.withMachine(id, func(machine *ledger.Machine) error { return machine.Scrub(pacedDiscard{m, id}) })
 }
 
 // pacedDiscard makes way for the disk's other work.

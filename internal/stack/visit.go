@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"tidewell/internal/app"
-	"tidewell/internal/format"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -98,11 +97,6 @@ func (v Visit) BundleDir(ctx context.Context, release app.Release) (string, erro
 // Volume returns what is committed of a part's files.
 func (v Visit) Volume(part app.Part) (*volume.Store, error) {
 	return v.user.Tenure().Machine().Volume(part)
-}
-
-// VolumeLog takes batches of the current format, for a volume that is not mounted.
-func (v Visit) VolumeLog(part app.Part) (volume.Log, error) {
-	return v.user.Tenure().VolumeLog(part), v.user.Tenure().Level().Require(format.Current, "copying a volume")
 }
 
 // Flush returns once all that the parts have written is committed.

@@ -25,7 +25,6 @@ import (
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
-	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 )
 
@@ -48,7 +47,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
 	case is(ledger.ErrNoPoint):
 		return failure(http.StatusNotFound, "%v; `tidewell history` lists them", err)
-	case is(verb.ErrDeployed, verb.ErrHalfFilled, epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):
+	case is(epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):
 		return failure(http.StatusConflict, "%v", err)
 	case is(epoch.ErrNoHistoryRoom):
 		return failure(http.StatusInsufficientStorage, "%v", err)

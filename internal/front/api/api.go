@@ -23,9 +23,7 @@ import (
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
-	"tidewell/internal/stack/archive"
 	"tidewell/internal/stack/bundle"
-	"tidewell/internal/store/bucket"
 	"tidewell/internal/user/client"
 )
 
@@ -40,9 +38,6 @@ type Options struct {
 	Domains *domain.Keeper
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
-	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
-	Archiver    *archive.Archiver
-	OpenArchive func(location string) (*bucket.Bucket, error)
 	// Token may do everything.
 	Token  string
 	Logger *slog.Logger
@@ -83,8 +78,6 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/forks", a.listForks)
 	a.Handle("POST /v1/forks/{fork}/open", a.openFork)
 	a.Handle("DELETE /v1/forks/{fork}", a.dropFork)
-	a.Handle("POST /v1/archive/list", a.listArchive)
-	a.Handle("POST /v1/archive/tokens", a.restoreTokens)
 	a.Handle(uploadPattern, a.upload)
 	a.Handle("GET /v1/tokens", a.listTokens)
 	a.Handle("POST /v1/tokens", a.createToken)
@@ -110,7 +103,6 @@ func New(opts Options) *API {
 	a.handleAtHome("GET /v1/apps/{name}/points", nil, a.history)
 	a.handleAtHome("POST /v1/apps/{name}/points", nil, a.mark)
 	a.handleAtHome("GET /v1/apps/{name}/rewind", nil, a.previewRewind)
-	a.handleAtHome("POST /v1/apps/{name}/unarchive", a.createToUnarchive, a.unarchive)
 	a.handleAtHome(rewindPattern, nil, a.rewind)
 	a.handleAtHome(restorePattern, nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)

@@ -36,7 +36,7 @@ func (a *API) mark(w http.ResponseWriter, call stackCall) error {
 	if err := app.CheckLabel(label); err != nil {
 		return badRequest(err)
 	}
-	point, err := verb.Mark(call.Context(), a.Stacks, call.id, app.Marked, label)
+	point, err := verb.Mark(call.Context(), a.Stacks, call.id, label)
 	return Answer(w, describePoint(point), err)
 }
 

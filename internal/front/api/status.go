@@ -20,9 +20,6 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		Unconfirmed: found.Unconfirmed, Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 	}
-	if a.Archiver != nil {
-		status.Archive = new(a.Archiver.Status(call.id))
-	}
 	for part, detail := range found.Parts {
 		status.Parts[part] = detail.State
 		if wake := found.LastWake; wake != nil && detail.Origin == "" {

@@ -5,7 +5,6 @@ package metrics
 import (
 	"cmp"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -96,11 +95,6 @@ func (m *Metrics) Watch(c *cluster.Cluster, stacks *stack.Manager) {
 		stats := c.Peers.Stats()
 		return float64(stats.MessagesSent + stats.CallsSent)
 	})
-}
-
-// WatchArchive adds the archive's lag.
-func (m *Metrics) WatchArchive(lag func() time.Duration) {
-	m.define.NewGaugeFunc(prometheus.GaugeOpts{Name: "archive_lag_seconds", Help: "How long the oldest upload of this node has waited."}, func() float64 { return lag().Seconds() })
 }
 
 // ObserveRequest is proxy.Options.Observe.

@@ -11,7 +11,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -67,66 +66,22 @@ type Store struct{ Directory *directory.Directory }
 // Create stores a grant and returns its token, which cannot be had again.
 func (s Store) Create(ctx context.Context, grant Grant) (string, error) {
 	token := grant.Name + "." + rand.Text()
-	grant.Created = time.Now().UTC()
-	return token, s.put(ctx, grant, sha256.Sum256([]byte(token)))
-}
-
-// put binds the grant to the apps that have its names now, or that next do.
-func (s Store) put(ctx context.Context, grant Grant, hash [sha256.Size]byte) error {
-	grant.Tenures = map[string]uint64{}
+	grant.Created, grant.Tenures = time.Now().UTC(), map[string]uint64{}
 	for _, name := range grant.Apps {
 		if tenure, err := s.Directory.Tenure(ctx, name); err != nil {
-			return err
+			return "", err
 		} else if tenure != 0 {
 			grant.Tenures[name] = tenure
 		}
 	}
-	value, err := cbor.Marshal(stored{grant, hash})
+	value, err := cbor.Marshal(stored{grant, sha256.Sum256([]byte(token))})
 	if err == nil {
 		_, err = s.Directory.Put(ctx, keyPrefix+grant.Name, value, directory.Absent)
 	}
 	if errors.Is(err, directory.ErrConflict) {
 		err = ErrExists
 	}
-	return err
-}
-
-// Export returns each token as it is stored, without the names that have passed to another owner.
-func (s Store) Export(ctx context.Context) (exported [][]byte, _ error) {
-	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
-		var found stored
-		failure := cbor.Unmarshal(entry.Value, &found)
-		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
-			tenure, err := s.Directory.Tenure(ctx, name)
-			failure = errors.Join(failure, err)
-			return tenure != found.Grant.Tenures[name]
-		})
-		found.Grant.Tenures = nil
-		value, err := cbor.Marshal(found)
-		exported = append(exported, value)
-		return errors.Join(failure, err)
-	})
-	return exported, err
-}
-
-// Import stores the exported tokens whose names are free, without the apps that are now a stranger's.
-func (s Store) Import(ctx context.Context, exported [][]byte, isStrangers func(name string) (bool, error)) error {
-	for _, value := range exported {
-		var found stored
-		failure := cbor.Unmarshal(value, &found)
-		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
-			is, err := isStrangers(name)
-			failure = errors.Join(failure, err)
-			return is
-		})
-		if failure == nil {
-			failure = s.put(ctx, found.Grant, found.Hash)
-		}
-		if failure != nil && !errors.Is(failure, ErrExists) {
-			return failure
-		}
-	}
-	return nil
+	return token, err
 }
 
 // Lookup returns a token's grant, or ErrUnknown.

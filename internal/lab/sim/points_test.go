@@ -83,7 +83,7 @@ func (l *pointsRun) markOrRewind(p caller) (done bool) {
 			var made ledger.Point
 			var rewound verb.Rewound
 			if step.To == 0 {
-				made, err = verb.Mark(ctx, managerOf(home), stackID, app.Marked, "label")
+				made, err = verb.Mark(ctx, managerOf(home), stackID, "label")
 			} else if rewound, err = verb.Rewind(ctx, managerOf(home), stackID, step.To, sameRelease); l.unsure == 0 {
 				made.ID = rewound.Undo
 			}

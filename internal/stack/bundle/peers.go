@@ -41,7 +41,10 @@ func (s *Store) send(conn net.Conn) {
 	if _, err := io.ReadFull(conn, digest); err != nil {
 		return
 	}
-	_ = s.Export(string(digest), conn)
+	if archive, err := s.openArchive(string(digest)); err == nil {
+		defer archive.Close()
+		_, _ = io.Copy(conn, archive)
+	}
 }
 
 // Ensure returns the folder with the bundle's files, fetching the bundle from one
@@ -137,29 +140,4 @@ func (s *Store) Replicate(ctx context.Context, digest string, replicas []peer.ID
 		}
 	}
 	return fmt.Errorf("copy release to a majority of its replicas: %w", failures)
-}
-
-// Export writes the archive of a bundle that this node has.
-func (s *Store) Export(digest string, w io.Writer) error {
-	archive, err := s.openArchive(digest)
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	_, err = io.Copy(w, archive)
-	return err
-}
-
-// Import is Ensure from elsewhere: read passes what Export wrote to take, also for each lender.
-func (s *Store) Import(digest string, read func(digest string, take func(io.Reader) error) error) (dir string, _ error) {
-	if dir, ok := s.Dir(digest); ok {
-		return dir, nil
-	}
-	if err := read(digest, func(archive io.Reader) error {
-		_, err := s.put(archive, digest, s.wholeDisk(), func(lender string) (string, error) { return s.Import(lender, read) })
-		return err
-	}); err != nil {
-		return "", err
-	}
-	return s.findHere(digest)
 }

@@ -96,8 +96,7 @@ func (s State) FindRelease(version int) (app.Release, bool) {
 	return app.Release{}, false
 }
 
-// Newest is zero if there is no point.
-func (h History) Newest() Point {
+func (h History) newest() Point {
 	if len(h.Points) == 0 {
 		return Point{}
 	}
@@ -107,7 +106,7 @@ func (h History) Newest() Point {
 // DiffersFromNewestPoint reports whether a point would hold anything new.
 func (s State) DiffersFromNewestPoint() bool {
 	release, _ := s.Release()
-	p := s.History.Newest()
+	p := s.History.newest()
 	return p.Version != release.Version || p.Data != s.DataWritten || p.DB != s.DBWritten
 }
 
@@ -124,7 +123,7 @@ func (h History) volumePoints(part app.Part) (indexes []uint64) {
 
 func (s *State) editHistory(index uint64, edit Edit) {
 	points := slices.DeleteFunc(slices.Clone(s.History.Points), func(p Point) bool { return slices.Contains(edit.Forget, p.ID) })
-	if p, newest := edit.Add, s.History.Newest(); p.Cause != "" {
+	if p, newest := edit.Add, s.History.newest(); p.Cause != "" {
 		release, _ := s.Release()
 		p.ID, p.Version = index, release.Version
 		for _, part := range PointParts {

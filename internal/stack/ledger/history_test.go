@@ -42,7 +42,7 @@ func (d *diary) point(after time.Duration, cause app.Cause, label string) Point 
 	d.add(Record{Kind: KindPoint, History: &Edit{
 		Add: Point{UnixMS: d.now.UnixMilli(), Cause: cause, Label: label}, Forget: Outlived(d.History.Points, d.now, app.DefaultHistory),
 	}})
-	return d.History.Newest()
+	return d.History.newest()
 }
 
 func busyWeek() *diary {
@@ -109,7 +109,7 @@ func TestARewindNamesAPointThatIsKeptAndNoImage(t *testing.T) {
 	}
 	require.Equal(t, Accepted, d.add(rewind))
 	require.False(t, d.Open || d.DurableCache)
-	require.Equal(t, Point{ID: d.Applied, UnixMS: p.UnixMS + 1, Cause: app.AfterRewind, Version: 2}, d.History.Newest())
+	require.Equal(t, Point{ID: d.Applied, UnixMS: p.UnixMS + 1, Cause: app.AfterRewind, Version: 2}, d.History.newest())
 }
 
 func FuzzPointsAreReadAsTheyWereStored(f *testing.F) {

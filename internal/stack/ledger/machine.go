@@ -121,9 +121,6 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 	alarmed := next.WakeUnix != m.state.WakeUnix
 	m.state = next
 	m.mu.Unlock()
-	if next.History.Newest().ID == index {
-		m.set.hooks().Pointed(m.id)
-	}
 	if alarmed {
 		m.set.hooks().Alarmed(m.id, next.WakeUnix)
 	}

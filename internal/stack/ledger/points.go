@@ -11,7 +11,7 @@ import (
 // followHistory has the volumes keep the points that next names, or go back if the record rewinds.
 // It opens none that has nothing to do.
 func (m *Machine) followHistory(index uint64, record Record, next *State) error {
-	before, target := m.State().History, next.History.Newest()
+	before, target := m.State().History, next.History.newest()
 	for _, part := range PointParts {
 		keep, rewinds := next.History.volumePoints(part), record.Rewinds() && *next.written(part) == index
 		if !rewinds && slices.Equal(keep, before.volumePoints(part)) {

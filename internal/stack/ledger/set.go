@@ -21,8 +21,6 @@ type Hooks interface {
 	Damaged(id app.ID, cause error)
 	// Released reports an applied release. It must not block.
 	Released(id app.ID, release app.Release)
-	// Pointed reports a new point. It must not block.
-	Pointed(id app.ID)
 	// Alarmed reports a new State.WakeUnix. It must not block.
 	Alarmed(id app.ID, wakeUnix int64)
 }
@@ -82,6 +80,5 @@ func (detached) FetchBlock(context.Context, app.ID, app.Part, volume.BlockID) ([
 	return nil, errors.New("the node is still starting")
 }
 func (detached) Damaged(app.ID, error)        {}
-func (detached) Pointed(app.ID)               {}
 func (detached) Alarmed(app.ID, int64)        {}
 func (detached) Released(app.ID, app.Release) {}

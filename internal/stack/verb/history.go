@@ -12,8 +12,8 @@ import (
 	"tidewell/internal/stack/ledger"
 )
 
-// Mark makes a point. It wakes no part.
-func Mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, label string) (ledger.Point, error) {
+// Mark makes a point with a label. It wakes no part.
+func Mark(ctx context.Context, m *stack.Manager, id app.ID, label string) (ledger.Point, error) {
 	v, err := m.Visit(ctx, id, stack.ToKeepHistory)
 	if err != nil {
 		return ledger.Point{}, err
@@ -22,7 +22,7 @@ func Mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, lab
 	if _, deployed := v.State().Release(); !deployed {
 		return ledger.Point{}, stack.ErrNoRelease
 	}
-	await, err := v.Mark(ctx, cause, label)
+	await, err := v.Mark(ctx, app.Marked, label)
 	if err != nil {
 		return ledger.Point{}, err
 	}

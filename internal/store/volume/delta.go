@@ -1,13 +1,11 @@
 package volume
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"tidewell/internal/store/volume/cow"
 )
 
 // Delta is what one point has and another lacks. It costs what differs, also across a rewind.
@@ -27,54 +25,35 @@ func (s *Store) Between(from, to uint64) (Delta, error) {
 	if err = errors.Join(baseErr, err); err != nil {
 		return Delta{}, errors.Join(err, snap.Close())
 	}
-	target.Summary.LastInode = max(target.Summary.LastInode, base.Summary.LastInode) // so that going back frees the later files
 	return Delta{snap.of(target), snap.of(base).state}, nil
 }
 
-// WriteTo streams what Follow takes.
+// WriteTo streams a diff for the Patch of a store that is exactly at the first point, which must be the earlier.
 func (d Delta) WriteTo(w io.Writer) (int64, error) {
 	return d.stream(w, diffVersion, func(out *frameWriter) error { return d.writeChanges(out, baseline{state: d.from}) })
 }
 
-// Follow applies the stream of a Delta that begins where this store is, and that must lead to the given point.
-func (s *Store) Follow(r io.Reader, to uint64) error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	h, err := readHeader(r, diffVersion)
-	if err != nil {
-		return err
-	} else if h.index != to || h.inSections {
-		return errBadSnapshot
-	}
-	h.index = s.Index() + 1 // a delta may lead back in time
-	return s.patch(r, h)
+// Blocks lists the blocks of files that the second point has and the first lacks, without reading them.
+func (d Delta) Blocks(visit func(BlockID) error) error {
+	base, ignoreHoles := baseline{state: d.from}, func(uint64, uint64) error { return nil }
+	return d.report(d.eachChangedInode(base, ignoreHoles, func(number uint64, n *inode, before cow.Baseline) error {
+		if n.mode == 0 || n.isDir() {
+			return nil
+		}
+		return n.content.Diff(before, func(first uint64, pointers []cow.Pointer) (err error) {
+			for i := 0; i < len(pointers) && err == nil; i++ {
+				err = visit(BlockID{Inode: number, Block: first + uint64(i), Sum: pointers[i].Sum})
+			}
+			return err
+		}, ignoreHoles)
+	}))
 }
 
-// CopyTo appends batches that give an empty volume this one's files, and returns once they are committed.
-func (s *Store) CopyTo(ctx context.Context, log Log) error {
-	const batchesInFlight = 8
-	snap, err := s.Snapshot()
-	if err != nil {
-		return err
+// ReadBlock fills dst with one block of a file.
+func (s *Snapshot) ReadBlock(ctx context.Context, id BlockID, dst []byte) error {
+	p, err := s.state.find(id)
+	if err == nil {
+		err = s.readBlocks(ctx, id.Inode, id.Block, []cow.Pointer{p}, dst)
 	}
-	defer snap.Close()
-	stream, w := io.Pipe()
-	var writing sync.WaitGroup
-	defer writing.Wait()
-	defer stream.Close()
-	writing.Go(func() {
-		_, err := snap.WithoutPoints().WriteTo(w)
-		w.CloseWithError(err)
-	})
-	if _, err := readHeader(stream, snapshotVersion); err != nil {
-		return err
-	}
-	commits, ctx := errgroup.WithContext(ctx)
-	commits.SetLimit(batchesInFlight)
-	err = readBody(stream, func(batch []byte) error {
-		done := log.Append(batch)
-		commits.Go(func() error { return <-done })
-		return ctx.Err()
-	})
-	return cmp.Or(commits.Wait(), err)
+	return s.report(err)
 }

@@ -164,49 +164,38 @@ func TestPointsShareBlocksAlsoInACopy(t *testing.T) {
 	}
 }
 
-func follow(t *testing.T, follower, store *Store, from, to uint64) (bytesSent int64) {
-	delta, err := store.Between(from, to)
-	require.NoError(t, err)
-	var stream bytes.Buffer
-	bytesSent, err = delta.WriteTo(&stream)
-	require.NoError(t, errors.Join(err, delta.Close(), follower.Follow(&stream, to)))
-	require.Equal(t, contentsAt(t, store, to)[1:], contents(t, follower)[1:])
-	return bytesSent
-}
-
 func TestDeltaHasOnlyTheBlocksThatDiffer(t *testing.T) {
-	store, follower := openStore(t, t.TempDir(), Options{}), openStore(t, t.TempDir(), Options{})
+	store := openStore(t, t.TempDir(), Options{})
 	rewrite(t, store, 600)
 	first := mark(t, store)
 	rewrite(t, store, 3)
 	second := mark(t, store, first)
-	follow(t, follower, store, 0, second)
-	require.Less(t, follow(t, follower, store, second, first), int64(4*blockBytes))
-	_, err := store.At(second + 1)
-	require.ErrorIs(t, err, ErrNoPoint)
-}
+	require.NoError(t, store.Rewind(second+1, first))
+	third := mark(t, store, first, second)
 
-func TestDeltasLeadFromAnyPointToAnyOtherAndOnIntoALog(t *testing.T) {
-	for seed := range uint64(6) {
-		r := rand.New(rand.NewPCG(seed, 4))
-		store, follower := openStore(t, t.TempDir(), Options{}), openStore(t, t.TempDir(), Options{})
-		var points []uint64
-		for i, batch := range randomHistory(r, 120) {
-			require.NoError(t, store.Apply(store.Index()+1, batch))
-			if i%10 == 0 {
-				points = append(points, mark(t, store, points...))
-			}
-		}
-		var at uint64
-		for range 10 {
-			to := points[r.IntN(len(points))]
-			follow(t, follower, store, at, to)
-			at = to
-		}
-		filled := &testLog{store: openStore(t, t.TempDir(), Options{})}
-		require.NoError(t, follower.CopyTo(t.Context(), filled))
-		require.Equal(t, contentsAt(t, store, at)[1:], contents(t, filled.store)[1:])
-	}
+	snap, err := store.At(second)
+	require.NoError(t, err)
+	archive := restoreSnapshot(t, snap)
+	delta, err := store.Between(second, third)
+	require.NoError(t, err)
+	var stream bytes.Buffer
+	_, err = delta.WriteTo(&stream)
+	require.Less(t, stream.Len(), 4*blockBytes)
+	require.NoError(t, errors.Join(err, archive.Patch(&stream)))
+	require.Equal(t, contentsAt(t, store, third), contents(t, archive))
+
+	var listed []uint64
+	require.NoError(t, delta.Blocks(func(id BlockID) error {
+		got := make([]byte, blockBytes)
+		want, err := archive.ReadBlock(id)
+		require.NoError(t, errors.Join(err, delta.ReadBlock(t.Context(), id, got)))
+		require.Equal(t, want, got)
+		listed = append(listed, id.Block)
+		return nil
+	}))
+	require.Equal(t, []uint64{0, 1, 2}, listed)
+	_, err = store.At(third + 1)
+	require.ErrorIs(t, err, ErrNoPoint)
 }
 
 func TestScrubMendsABlockThatOnlyAPointHas(t *testing.T) {

@@ -47,16 +47,15 @@ type verbs struct {
 	Recover recoverVerb `cmd:"" group:"Data" help:"Bring an app that has lost its quorum for good back from its last copy."`
 	Forks   forksVerb   `cmd:"" group:"Data" help:"Show, open or delete the copies that were kept after a disk went back in time."`
 
-	Dev            devVerb            `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
-	Node           nodeVerb           `cmd:"" group:"Cluster" help:"Run one node."`
-	Nodes          nodesVerb          `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
-	Drain          drainVerb          `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be stopped."`
-	Reboot         prepareRebootVerb  `cmd:"" name:"prepare-reboot" group:"Cluster" help:"Stop a node's apps cleanly, so that they keep their caches through a change of kernel."`
-	Move           moveVerb           `cmd:"" group:"Cluster" help:"Put an app to sleep, and make another of its replicas its home."`
-	Remove         removeVerb         `cmd:"" group:"Cluster" help:"Give up nodes that are lost for good, with their data."`
-	RestoreCluster restoreClusterVerb `cmd:"" group:"Cluster" help:"Bring back every app, or one, from an archive."`
-	Tokens         tokensVerb         `cmd:"" group:"Cluster" help:"Show or change the tokens that are limited to given apps."`
-	Doctor         doctorVerb         `cmd:"" group:"Cluster" help:"Check that this machine can run a node."`
+	Dev    devVerb           `cmd:"" group:"Cluster" help:"Run a cluster on this machine, until Ctrl-C."`
+	Node   nodeVerb          `cmd:"" group:"Cluster" help:"Run one node."`
+	Nodes  nodesVerb         `cmd:"" group:"Cluster" help:"List the cluster's nodes."`
+	Drain  drainVerb         `cmd:"" group:"Cluster" help:"Move everything off a node, so that it can be stopped."`
+	Reboot prepareRebootVerb `cmd:"" name:"prepare-reboot" group:"Cluster" help:"Stop a node's apps cleanly, so that they keep their caches through a change of kernel."`
+	Move   moveVerb          `cmd:"" group:"Cluster" help:"Put an app to sleep, and make another of its replicas its home."`
+	Remove removeVerb        `cmd:"" group:"Cluster" help:"Give up nodes that are lost for good, with their data."`
+	Tokens tokensVerb        `cmd:"" group:"Cluster" help:"Show or change the tokens that are limited to given apps."`
+	Doctor doctorVerb        `cmd:"" group:"Cluster" help:"Check that this machine can run a node."`
 }
 
 // appArg is the first argument of the verbs that act on one app.

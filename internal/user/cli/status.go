@@ -40,7 +40,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
-		{"redis", redis}, {"archive", describeArchive(status.Archive)}, {"warning", strings.Join(doubts, "; ")},
+		{"redis", redis}, {"warning", strings.Join(doubts, "; ")},
 		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
 	} {
 		if row[1] != "" {
@@ -60,23 +60,6 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		rows = append(rows, []string{"scheduled call", call.String()})
 	}
 	return printTable(rows)
-}
-
-func describeArchive(archived *app.Archived) string {
-	if archived == nil {
-		return ""
-	}
-	text := "no point known"
-	if archived.Point != 0 {
-		text = fmt.Sprintf("point %d of %s", archived.Point, archived.Time.Format(time.RFC3339))
-	}
-	if archived.Lag > 0 {
-		text += fmt.Sprintf("; %v behind", archived.Lag.Round(time.Second))
-	}
-	if archived.Failure != "" {
-		text += "; " + archived.Failure
-	}
-	return text
 }
 
 func describePart(state app.State, detail host.PartStatus) string {

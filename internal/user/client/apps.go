@@ -55,8 +55,6 @@ type Status struct {
 	// It has the cache only if that is durable.
 	DiskUsedBytes  map[app.Part]int64 `json:"disk_used_bytes"`
 	DiskLimitBytes int64              `json:"disk_limit_bytes"`
-	// Archive is nil unless the app's home has one.
-	Archive *app.Archived `json:"archive,omitempty"`
 	// Details traces each part's latest start, and says why one has no image.
 	Details map[app.Part]host.PartStatus `json:"details"`
 	app.Background
