@@ -8,7 +8,6 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
-| Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
 | Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
