@@ -164,7 +164,7 @@ func TestPointsFollowWritesAndSleepsAndExpireWithoutAWake(t *testing.T) {
 }
 
 // The simulation has one clock, so the home's is made wrong by what the others answer.
-func TestAMarkExpiresOnlyByTheClocksOfAMajority(t *testing.T) {
+func TestAPointExpiresOnlyByTheClocksOfAMajority(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		stopped, silent []peer.ID
@@ -191,12 +191,13 @@ func TestAMarkExpiresOnlyByTheClocksOfAMajority(t *testing.T) {
 				return app.Release{Idle: time.Second, History: time.Minute}, nil
 			}
 			_, err := verb.Deploy(home.Ctx, managerOf(home), stackID, release, verb.DeployOptions{NoStart: true})
+			first, _ := managerOf(home).Peek(stackID)
 			for i := 0; i < 3 && err == nil; i++ {
-				_, err = verb.Mark(home.Ctx, managerOf(home), stackID, app.Marked, fmt.Sprint("mark", i))
+				_, err = verb.Deploy(home.Ctx, managerOf(home), stackID, release, verb.DeployOptions{NoStart: true})
 				l.Sleep(2 * time.Minute)
 			}
 			state, _ := managerOf(home).Peek(stackID)
-			if _, missing := state.History.Find(app.Moment{Label: "mark0"}); err != nil || (missing == nil) != test.stays {
+			if _, missing := state.History.Find(app.Moment{ID: first.History.Newest().ID}); err != nil || (missing == nil) != test.stays {
 				l.Failf("the points are %v, after the error %v", state.History.Points, err)
 			}
 			return 0
