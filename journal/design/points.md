@@ -42,7 +42,7 @@ from after a `DROP TABLE`, and the copy would then hold the table twice.
 A rewind adds a point for its result. Otherwise `--to 10m`, asked later, would find the state that was abandoned.
 
 **Room.** A volume is full before its disk is, so history has to go earlier still, or it would fail other tenants' writes. The price is that one crowded node cuts the history of every stack that it holds to 64 MiB.
-A clock that jumps a week ahead drops all but the newest points.
+Ages go by [most replicas' clocks](../bugs/fixed/wrong-clock-drops-points.md).
 
 ## Cost to a wake
 
