@@ -65,6 +65,7 @@ func (r *room) load() member.Load {
 	if groups == nil {
 		return load
 	}
+	_, load.DiskBytes, _ = statefile.Space(r.dir)
 	spare, err := r.spareBytes(0)
 	held := groups.Count()
 	load.Cramped, load.Drained, load.Replicas = err == nil && spare <= 0, held == 0, held

@@ -59,6 +59,8 @@ type Load struct {
 	Wakes int   `cbor:"31,keyasint,omitempty"`
 	// Cores are its machine's. They are named once Bytes and Wakes are known.
 	Cores int `cbor:"32,keyasint,omitempty"`
+	// DiskBytes is the size of its disk.
+	DiskBytes int64 `cbor:"33,keyasint,omitempty"`
 }
 
 // IsWeighed is false for a node that has just started, or is of an earlier release.

@@ -44,9 +44,14 @@ func (g gauge) level() float64 { return g.held / g.capacity }
 // gauges sets replicas and bytes against the node's share of its disk, and wakes against that of its cores.
 func gauges(n member.Neighbour) [measures]gauge {
 	disk := max(n.FreeShare()+float64(n.Bytes), 1)
+	share := disk
+	if n.Sharers > 1 && n.DiskBytes > 0 { // else a node's share would grow with what it holds, and each move would call for more
+		disk = float64(n.DiskBytes)
+		share = disk / float64(n.Sharers)
+	}
 	return [measures]gauge{
-		replicas: {float64(n.Replicas), disk, slackCount},
-		bytes:    {float64(n.Bytes), disk, min(slackDiskShare*disk, mostSlackBytes)},
+		replicas: {float64(n.Replicas), share, slackCount},
+		bytes:    {float64(n.Bytes), share, min(slackDiskShare*disk, mostSlackBytes)},
 		wakes:    {float64(n.Wakes), float64(max(n.Cores, 1)) / float64(max(n.Sharers, 1)), slackCount},
 	}
 }

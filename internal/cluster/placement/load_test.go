@@ -66,6 +66,18 @@ func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 	}
 }
 
+func TestANodesShareOfADiskDoesNotGrowWithItsBytes(t *testing.T) {
+	sharing := func(id peer.ID, heldBytes int64) member.Neighbour {
+		n := loaded(id, 240, heldBytes, 1)
+		n.Sharers, n.FreeBytes, n.DiskBytes = 30, 12<<30, 44<<30
+		return n
+	}
+	light, heavy := sharing(1, 100<<20), sharing(2, 300<<20)
+	require.Empty(t, Lighter([]member.Neighbour{light, heavy}), "they hold equally many replicas")
+	require.Empty(t, Lighter([]member.Neighbour{heavy, light}), "and differ by under 1% of a disk")
+	require.NotEmpty(t, Lighter([]member.Neighbour{sharing(3, 1<<30), light}))
+}
+
 // model is a fleet in three zones, whose nodes know their mates and three far nodes of their zone.
 type model struct {
 	random *rand.Rand
