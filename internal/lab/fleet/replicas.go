@@ -112,7 +112,7 @@ func (p *player) throughEachReplica(ctx context.Context, name string, check func
 			}
 			err = fmt.Errorf("on %s: %w", node, err)
 		}
-		if failures++; errors.Is(err, bench.ErrBadRows) || failures == deployTries || !wait.For(ctx, time.Second) {
+		if failures++; errors.Is(err, bench.ErrBadRows) || failures == deployTries || !wait.For(ctx, time.Duration(failures)*2*time.Second) {
 			return len(passed), err
 		}
 	}
@@ -130,6 +130,7 @@ func (p *player) checkAt(ctx context.Context, name, node string, check func(cont
 	status, err := p.api.Status(ctx, name)
 	if origin := status.Details[app.DB].Origin; err == nil && (status.Owner != node || origin != "cold") {
 		err = fmt.Errorf("the database did not boot there: it is %q on %s", origin, status.Owner)
+		fmt.Fprintln(p.progress, time.Now().Format(time.TimeOnly), name, "on", node, "of", status.Replicas, err)
 	}
 	return errors.Join(err, p.api.Sleep(ctx, name))
 }
