@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 
@@ -122,6 +124,10 @@ func (p *player) checkAt(ctx context.Context, name, node string, check func(cont
 	ctx, cancel := context.WithTimeout(ctx, oneReplicaTimeout)
 	defer cancel()
 	if err := p.api.Move(ctx, name, node); err != nil {
+		return err
+	}
+	// A busy home would hand a request's wake to its standby, but not a command's.
+	if _, err := p.api.Run(ctx, name, client.Command{Argv: []string{"true"}}, strings.NewReader(""), io.Discard, io.Discard); err != nil {
 		return err
 	}
 	if err := check(ctx); err != nil {
