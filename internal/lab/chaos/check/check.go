@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
@@ -32,6 +34,7 @@ const (
 	ScheduleOnce = "schedule-once"
 	Backups      = "backups"
 	Names        = "names"
+	FileOrder    = "file-order"
 	Points       = "points"
 
 	RefusalTime  = "refusal-time"
@@ -44,6 +47,10 @@ const (
 	Restarts     = "restarts"
 	Detours      = "detours"
 	ScheduleKept = "schedule-kept"
+	Planned      = "planned"
+	Jobs         = "jobs"
+	Ends         = "ends"
+	LetGo        = "let-go"
 )
 
 var promises = []struct {
@@ -69,6 +76,7 @@ var promises = []struct {
 	{ScheduleOnce, false, checkScheduleOnce},
 	{Backups, false, checkBackups},
 	{Names, false, checkNames},
+	{FileOrder, false, checkFileOrder},
 	{Points, false, checkPoints},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
@@ -80,6 +88,10 @@ var promises = []struct {
 	{Restarts, true, checkRestarts},
 	{Detours, true, checkDetours},
 	{ScheduleKept, true, checkScheduleKept},
+	{Planned, true, checkPlanned},
+	{Jobs, true, checkJobs},
+	{Ends, true, checkEnds},
+	{LetGo, true, checkLetGo},
 }
 
 // Verdict is how one promise fared.
@@ -204,7 +216,11 @@ func (r *run) ordered(verb history.Verb, target string, span history.Span) bool 
 func (r *run) entranceFailed(c *history.Call) bool {
 	const startUp = 2 * time.Second // until it listens again, and the client's old connections are gone
 	span := history.Span{Start: c.Start.Add(-startUp), End: c.End}
-	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool { return f.Stops(c.Node) && f.Overlaps(span) })
+	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
+		// A busy machine starts a node more slowly. One that does not listen yet has taken nothing.
+		notYetListening := f.Start <= c.Start && c.Start < f.Rejoined && strings.HasSuffix(c.Error, syscall.ECONNREFUSED.Error())
+		return f.Stops(c.Node) && (f.Overlaps(span) || notYetListening)
+	})
 }
 
 // groupBy keeps the order of the calls, and leaves out those without a key.
@@ -222,6 +238,12 @@ func describe(c *history.Call) string {
 	text := fmt.Sprintf("%v+%v %s %s #%d via %s", c.Start, c.Took().Round(time.Millisecond), c.Stack, c.Op, c.ID, c.Node)
 	if c.Channel != history.Response {
 		text += fmt.Sprintf(" (%s)", c.Channel)
+	}
+	if c.UploadBytes > 0 {
+		text += fmt.Sprintf(" (%d bytes in %v)", c.UploadBytes, c.UploadTime.Round(time.Millisecond))
+	}
+	if c.Lasts > 0 {
+		text += fmt.Sprintf(" (of %v)", c.Lasts.Round(time.Millisecond))
 	}
 	switch {
 	case c.Acknowledged():
