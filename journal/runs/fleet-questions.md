@@ -15,3 +15,72 @@ One machine holds 500 nodes, but they share its disk, its page cache and its ker
 
 Questions 0 to 3 are four separate clusters, which run side by side. The study's first question also asked for HTTPS. That adds round trips and no work for the disk, and `far` has [counted them](../design/round-trips.md), so it is left out.
 The last runs only if 0 and 4 say that it will work. [The recipe](fleet-recipe.md) has the commands.
+
+## The machines
+
+They are virtual, with AMD EPYC processors, 4 GB of memory for each core and 24 GB of free disk. Their network is a tunnel that runs on their own cores, with a round trip of 2 ms.
+**Processors differ by up to a factor of two between them, and the tunnels' speed from run to run.** Their hosts took away 1 to 4% of a median machine's time in a storm, and up to 43% of the worst one's.
+Each figure is from one run. Times are in ms, and ~ marks a p99 of under 1,000 wakes. No run lost or doubled a write, or gave a wrong answer.
+
+## 0. One machine's share
+
+`aae27048`: 144 nodes, 720 stacks with heaps of 16 to 64 MB, and 16,603 registered apps. One machine was killed and cut off.
+
+| | Wakes | p50 | p90 | p99 | Refused or cold | The slowest tenth waited for |
+|---|---|---|---|---|---|---|
+| Each stack's first wake | 720 | 111 | 221 | ~482 | 0 | Of 329: `pages` 117, `rebuild` 69, `late-servers` 53, `route` 34, `running` 34 |
+| With the kill, and the test load | 720 | 175 | 600 | ~2,219 | 0 | Of 1,221: `pages` 406, `rebuild` 202, `running` 193, `late-servers` 137, `route` 132 |
+
+The share fits: at least 5.0 GB of memory and 5.7 of disk were left. Two machines, whose hosts took 13 and 17% away, had 60 of the late wakes. The run found:
+
+- **Repair did nothing.** A new replica leaves a tenth of the disk free. These file systems call themselves 252 GB and hold back all but 44, so every node with under 16 GiB free was full. A disk's size now leaves such blocks out.
+  148 stacks could not be audited on their dead replica's successor, as it had none.
+- A new replica that lacks room [is tried every second for ever](../bugs/open/cramped-learner-spins.md).
+- `sleep` on a stack that had died awake said that "its home keeps moving". It now says that the home does not answer.
+- The driver prepared for the reboot only after repair, so 69 more stacks woke from images in their audit, which rightly refused to count them.
+
+## 1. Full-size wakes
+
+`aae27048`: six nodes and 24 stacks, with heaps of 0.5, 1 and 2 GB, 200 MB in PostgreSQL and 100 in Redis. Each machine's four woke within 16 s, in eight storms.
+
+| Storm | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| p50 | 211 | 166 | 110 | 136 | 130 | 127 | 108 | 122 |
+| Slowest of 24 | 1,243 | 1,028 | 522 | 360 | 796 | 960 | 470 | 441 |
+
+**Nine of 192 took over 500 ms,** five of them on one machine whose host took 10 to 17% away. No wake was refused, but 10 of 7,592 next requests were, in the first two storms, because "earlier requests still wait for the disk".
+The first storm's slowest tenth spent 459 of 1,002 ms in the app's faults and 413 running. The way to the home cost 6 to 11 ms, and the claim 1 or 2: real disks and a network add little.
+
+## 3. A bad network
+
+`aae27048`: 72 nodes in three zones, and 216 stacks with heaps of 8 to 32 MB, woken within 40 s. The clients share the network.
+
+| | p50 | p90 | p99 | Next requests: p50, p99 |
+|---|---|---|---|---|
+| As it is | 167 | 292 | ~434 | 27, 103 |
+| Each machine loses 1% of what it sends | 170 | 522 | ~1,134 | 33, 1,036 |
+| One machine of 12 is 400 ms away | 181 | 2,432 | ~3,446 | 30, 3,364 |
+| The zones are 80 ms apart | 692 | 1,068 | ~2,509 | 542, 1,480 |
+
+None of 864 wakes and 20,545 next requests was refused or booted. The far machine's six nodes called themselves slow, and 13 of its 18 stacks woke on their standbys. A twelfth of the requests still entered there.
+Zones that far apart cost seven round trips for each request, so a cluster belongs in one region. All 756 replicas had every write.
+One stack answered its audit without saying that it had woken. It had its rows; why was not found.
+
+## 4. 3,000 nodes
+
+`a07b350f`: 30 nodes on each four-core machine, with 3,000 small stacks. Five machines were killed.
+
+| | |
+|---|---|
+| Until all listed each other, with no head start for the seeds | 38 s on the median machine, 50 s on the last |
+| Registering | **232,664 of 397,000** in the four minutes allowed, with no deploy repeated. Each machine made 10 a second, on a flat profile |
+| Until every app had three replicas again, with `--repair-after=15s` | 94 s |
+| All 2,850 nodes killed and started again | Ready in 8 to 19 s, and listing each other in 21 to 32 s |
+| `recover --list`; listing all 235,965 apps | 27 s; 42 s, side by side |
+| 3,000 wakes in 20 s | p50 245, p99 4,205; 8 refused, 2 cold, 9 not asleep in time. With the kill: 348 and 5,530; 25 refused |
+| The checker | 22 refusals came after 5 s, the latest after 7.2, and one takeover took 16 s |
+| The audit | 9,792 replicas had every write. 62 stacks were read on only two of their three |
+
+- **Evening out never rested: 224,182 moves for 708,000 replicas,** of which the kill explains 35,000. Some started stacks moved three times in two minutes, through the storm.
+  A node's share of a common disk was its part of the free room plus its own bytes. One that gained a stack thus looked larger, and drew empty replicas. The shares are now equal.
+- Those 62 stacks booted on another replica each time. They were mostly on the slowest machines, so presumably their homes gave way to the standby. The audit now enters with a command, which is not handed on.
