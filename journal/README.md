@@ -163,6 +163,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | open |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
+| [cramped-learner-spins](bugs/open/cramped-learner-spins.md) | C | A new replica that lacks room is tried every second for ever | open |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
 | [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off | partly fixed |
