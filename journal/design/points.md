@@ -54,3 +54,14 @@ A write costs one more atomic load.
 
 `tidelab chaos run --rewind-every 1s` adds an app that is marked and rewound under four writers. It is off by default, so that the load of existing seeds stays the same.
 The checker keeps each state as the stretches of time whose writes it holds. After a rewind that was cut short it accepts either state, but no mixture. The simulation's `TestPoints` uses the same checker.
+
+## Times so far
+
+`go test ./test/e2e -run - -bench Rewind`, with 200 MB and eight writers, on 32 cores that other work kept far beyond full. A rewind includes the boot and one answer. No request failed.
+
+| Nodes, load average | Mark: median, worst | Rewind: median, worst |
+|---|---|---|
+| 3, about 100; four rounds | 37, 54 ms | 1.9, 2.8 s |
+| 1, about 300 and at low priority; three rounds | 18, 165 ms | 4.2, 4.4 s |
+
+The goals are 100 ms, and 3 s plus the boot. The 2 GB case did not end in the time that it had, and wakes have not been timed with and without points. Both need a quiet machine.
