@@ -126,3 +126,20 @@ func TestADamagedPageIsNotAskedForAgainWithEachOfItsNeighbours(t *testing.T) {
 	require.ErrorIs(t, s.Pager.Err(), image.ErrUnusable)
 	require.LessOrEqual(t, attempts.Load(), int64(3), "for a window, the stream, and its own fault")
 }
+
+func TestFaultsOnPagesThatPackBringThoseAndLeaveTheData(t *testing.T) {
+	t.Parallel()
+	const skeleton = heapPages / 4
+	s := bootHeap(t)
+	s.do("thin", 0, skeleton)
+	s.cycleOffTheClock()
+	for i := range 48 { // one in each of 48 windows, so windows alone would bring no more than 3,072 pages
+		s.do("scan", i*37%64*64, 1)
+	}
+	for i := range 16 {
+		s.do("scan", i*37%64*64+32, 1)
+	}
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() <= heapPages-skeleton*7/8 }, time.Minute, time.Millisecond)
+	require.Greater(t, s.Pager.PendingPages(), heapPages*2/3)
+	s.do("scan", 0, heapPages)
+}

@@ -1,0 +1,48 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sparseSkeleton has one page that packs in every 32.
+type sparseSkeleton struct{}
+
+func (sparseSkeleton) IsPacked(position int) bool { return position%32 == 0 }
+
+func (sparseSkeleton) SkeletonIn(start, end int) (pages, diskPages int) {
+	return (end - start) / 32, (end - start) / 2
+}
+
+func TestFaultsOnTheSkeletonBuyThatOfTheirPartAndNoData(t *testing.T) {
+	const part = heapPages / 8
+	f, bought := Forecast{Layers: sparseSkeleton{}}, make([]bool, heapPages)
+	faults := 0
+	for _, n := range scattered(300, part/32) {
+		if position := n * 32; !bought[position] {
+			faults++
+			advice := f.Fault(0, uint64(position), position, heapPages, fastDisk)
+			require.Zero(t, advice.Window.Size())
+			require.LessOrEqual(t, advice.Skeleton.End, part)
+			for i := advice.Skeleton.Start; i < advice.Skeleton.End; i++ {
+				bought[i] = true
+			}
+		}
+	}
+	require.Less(t, faults, 100)
+}
+
+func TestChunksThatAreWorkedThroughComeAtTheirFirstFault(t *testing.T) {
+	const chunks = 100
+	var touches []int
+	for _, chunk := range scattered(chunks, heapPages/64) {
+		for _, page := range []int{15, 14, 13, 31, 30, 29, 47, 46, 45, 63, 62, 61} {
+			touches = append(touches, chunk*64+page)
+		}
+	}
+	require.Less(t, follow(fastDisk, time.Millisecond, touches).faults, 3*chunks/2)
+	after := follow(fastDisk, time.Millisecond, append(touches, scattered(200, heapPages)...))
+	require.Less(t, after.installed, (chunks+2*mostTrusted)*64, "the trust ends")
+}
