@@ -48,6 +48,20 @@ func (d *disk) demandOf(stack string, now time.Time) *demand {
 
 func (m *demand) isWaking(now time.Time) bool { return now.Sub(m.wokeAt) < streamAfter }
 
+// wakingBesides counts the other stacks whose wakes have yet to answer.
+func (d *disk) wakingBesides(stack string) (count int) {
+	const longestWake = time.Second // after which it waits for something else
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	for other, m := range d.demands {
+		if other != stack && now.Sub(m.wokeAt) < longestWake {
+			count++
+		}
+	}
+	return count
+}
+
 // timed returns the open requests that are no streams.
 func (m *demand) timed(now time.Time) []time.Time {
 	streams, _ := slices.BinarySearchFunc(m.open, now.Add(-streamAfter), time.Time.Compare)

@@ -18,12 +18,20 @@ const (
 	// loadsRemembered is how much work the measured slowness rests on. Half of it is forgotten in each slowMemory
 	// without a load, since nothing else would show that the node has recovered.
 	loadsRemembered = 100 * time.Millisecond
+	// delayOfOthers is the share of a load's time that each other wake loses, since it is half over on average.
+	delayOfOthers = 0.5
 	// A load that a wake could do without leaves this share of the node's memory free.
 	freeAfterLoadShare = 4
 )
 
 // LoadSize is how large a load is.
 type LoadSize struct{ DiskBytes, MemoryBytes int64 }
+
+// LoadLimits say when a load is worth making.
+type LoadLimits struct {
+	Within time.Duration // it must end by then, behind the loads under way
+	Saves  time.Duration // what the wake would lose without it
+}
 
 // loads are those under way, and how the earlier ones have fared.
 type loads struct {
@@ -68,8 +76,8 @@ func (l *loads) account(now time.Time) {
 	}
 }
 
-// backlog returns when a further load would end, and the memory that the others have yet to take. It needs l.mu.
-func (l *loads) backlog(further time.Duration) (end time.Duration, owedBytes int64) {
+// backlog returns how long a further load would take alone, when it would end, and the memory that the others have yet to take. It needs l.mu.
+func (l *loads) backlog(further time.Duration) (own, end time.Duration, owedBytes int64) {
 	l.account(time.Now())
 	end, lateness := further, l.lateness
 	for b := range l.booked {
@@ -78,7 +86,7 @@ func (l *loads) backlog(further time.Duration) (end time.Duration, owedBytes int
 		end += seconds(b.expected.Seconds() * float64(left) / float64(max(b.size.MemoryBytes, 1)))
 		lateness = max(lateness, b.lateness(l.lateness)) // one that hangs counts already
 	}
-	return seconds(end.Seconds() * (1 + lateness)), owedBytes
+	return seconds(further.Seconds() * (1 + lateness)), seconds(end.Seconds() * (1 + lateness)), owedBytes
 }
 
 // lateness returns the node's, had the load ended now. It needs loads.mu.
@@ -88,29 +96,31 @@ func (b *Booking) lateness(before float64) float64 {
 
 // BookLoad enters a load in the backlog. End it.
 func (s *Scheduler) BookLoad(size LoadSize) *Booking {
-	b, _ := s.book(size, func(time.Duration, int64) bool { return true })
+	b, _ := s.book(size, func(_, _ time.Duration, _ int64) bool { return true })
 	return b
 }
 
-// TryLoad is BookLoad for one that a wake can do without. It must end in time, and leave ample memory beyond all promises.
-func (s *Scheduler) TryLoad(size LoadSize, within time.Duration) (_ *Booking, ok bool) {
-	spare := int64(math.MaxInt64)
+// TryLoad is BookLoad for one that a stack's wake can do without. It must end in time, cost less than it saves,
+// and leave ample memory beyond all promises. Its cost includes the time that it takes from other wakes.
+func (s *Scheduler) TryLoad(stack string, size LoadSize, limits LoadLimits) (_ *Booking, ok bool) {
+	spare, crowd := int64(math.MaxInt64), 1.0
 	if s != nil {
+		crowd += delayOfOthers * float64(s.disk.wakingBesides(stack))
 		free, total := s.freeMemory()
 		s.growth.mu.Lock()
 		o := s.growth.outlook(time.Now(), total)
 		s.growth.mu.Unlock()
 		spare = free - total/freeAfterLoadShare - slackBytes - o.owed - o.wanted - o.largestNeeds
 	}
-	return s.book(size, func(end time.Duration, owedBytes int64) bool {
-		return end <= within && owedBytes+size.MemoryBytes <= spare
+	return s.book(size, func(own, end time.Duration, owedBytes int64) bool {
+		return end <= limits.Within && own.Seconds()*crowd <= limits.Saves.Seconds() && owedBytes+size.MemoryBytes <= spare
 	})
 }
 
-func (s *Scheduler) book(size LoadSize, fits func(end time.Duration, owedBytes int64) bool) (*Booking, bool) {
+func (s *Scheduler) book(size LoadSize, fits func(own, end time.Duration, owedBytes int64) bool) (*Booking, bool) {
 	b := &Booking{size: size, expected: s.quietLoadTime(size)}
 	if s == nil {
-		return nil, fits(b.expected, 0)
+		return nil, fits(b.expected, b.expected, 0)
 	}
 	l := &s.loads
 	l.mu.Lock()
@@ -126,7 +136,7 @@ func (s *Scheduler) book(size LoadSize, fits func(end time.Duration, owedBytes i
 func (l *loads) owedBytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, owed := l.backlog(0)
+	_, _, owed := l.backlog(0)
 	return owed
 }
 

@@ -16,7 +16,8 @@ func nodeForLoads(freeBytes int64) *Scheduler {
 var heapOfObjects = LoadSize{DiskBytes: 64 << 20, MemoryBytes: 200 << 20}
 
 func tryAll(s *Scheduler, within time.Duration) (booked []*Booking) {
-	for b, ok := s.TryLoad(heapOfObjects, within); ok; b, ok = s.TryLoad(heapOfObjects, within) {
+	limits := LoadLimits{Within: within, Saves: time.Hour}
+	for b, ok := s.TryLoad("a", heapOfObjects, limits); ok; b, ok = s.TryLoad("a", heapOfObjects, limits) {
 		booked = append(booked, b)
 	}
 	return booked

@@ -62,7 +62,10 @@ func (s *space) fault(address uint64, scratch []byte) error {
 // noteArrival counts a fault, and tells the working set that it wanted so many pages, or zeros.
 func (p *Pager) noteArrival(count *atomic.Int64, at place, began time.Time, pages int) {
 	count.Add(1)
-	p.watch.tick(began)
+	if p.watch.tick(began); !p.watch.answered.Load() {
+		p.watch.firstFaults.Store(p.faults.Load())
+		p.watch.firstBytes.Store(p.image.BytesRead())
+	}
 	p.noteFault(at.store.usage, between(at.page, at.page+uint64(max(pages, 1))))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tidewell/internal/codec"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/engine/policy"
 )
 
 const pageSize = image.PageSize
@@ -54,7 +55,9 @@ type layout struct {
 	Version     int           `cbor:"1,keyasint"`
 	Spaces      []spaceLayout `cbor:"2,keyasint"`
 	ObjectBytes []int64       `cbor:"3,keyasint"`
-	Wakes       int           `cbor:"4,keyasint,omitempty"` // that the working set has learned from
+	Wakes       int           `cbor:"4,keyasint,omitempty"`
+	WholeWakes  int           `cbor:"5,keyasint,omitempty"` // those that taught the working set nothing
+	Toll        policy.Toll   `cbor:"6,keyasint,omitempty"`
 }
 
 type spaceLayout struct {

@@ -36,7 +36,7 @@ type Keeper interface {
 type Options struct {
 	image.Options
 	Keeper Keeper
-	// WholeWithin is how long a wake may take to load the tree whole. One that is Eager always does.
+	// WholeWithin is how long a wake may take to load the tree whole, where paging is dearer. One that is Eager always does.
 	WholeWithin time.Duration
 	Eager       bool
 	// LoadShared has it load all shared memory, so that no call on that is refused; see TrapFilter.

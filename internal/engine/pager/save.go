@@ -103,7 +103,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source) (image.Content, error) {
 	l := layout{Version: layoutVersion}
 	if p.prev != nil {
-		l.Wakes = p.prev.layout.Wakes + 1
+		p.prev.passOn(&l)
 		defer p.prev.recordHeirs(sources)
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))

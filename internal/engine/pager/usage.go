@@ -15,15 +15,16 @@ const mostWatched = 8192
 
 // watch follows a wake's faults, over the whole tree.
 type watch struct {
-	answered     atomic.Bool   // the first burst of faults is over, which is taken to be the first answer's
-	lastFault    atomic.Int64  // the end of the latest, in nanoseconds since epoch; 0 until Resumed
-	noted, held  atomic.Int64  // pages
-	toMissBehind atomic.Int64  // faults on the second half of the hot file, until it is read
-	wantsBehind  chan struct{} // closed then
-	skipped      atomic.Int64  // nanoseconds, by tests
-	stands       atomic.Bool   // by tests: only skipped moves the clock
-	epoch        time.Time
-	holdOver     chan struct{} // closed, under mu, once nothing is held back any more
+	answered                atomic.Bool   // the first burst of faults is over, which is taken to be the first answer's
+	firstFaults, firstBytes atomic.Int64  // on the disk, and read, until then
+	lastFault               atomic.Int64  // the end of the latest, in nanoseconds since epoch; 0 until Resumed
+	noted, held             atomic.Int64  // pages
+	toMissBehind            atomic.Int64  // faults on the second half of the hot file, until it is read
+	wantsBehind             chan struct{} // closed then
+	skipped                 atomic.Int64  // nanoseconds, by tests
+	stands                  atomic.Bool   // by tests: only skipped moves the clock
+	epoch                   time.Time
+	holdOver                chan struct{} // closed, under mu, once nothing is held back any more
 
 	mu    sync.Mutex // guards timer
 	timer *time.Timer

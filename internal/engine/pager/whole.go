@@ -15,8 +15,8 @@ import (
 	"tidewell/internal/wait"
 )
 
-// A fault costs as much as a few hundred KB of a stream. So a tree that the node can soon finish is loaded whole before
-// it runs, whatever its request will touch. Nothing of it is pending then, so it has no markers, and the kernel
+// A fault costs as much as a few hundred KB of a stream. So a tree is loaded whole before it runs
+// if that costs less than its faults are expected to. Nothing of it is pending then, so it has no markers, and the kernel
 // serves its new pages and its calls alone. Its userfaultfd only notes writes. See journal/design/whole-restores.md.
 
 // ErrNotWhole means that a whole load met damage, or is larger than it seemed. A tree that is paged may never need those pages.
@@ -24,6 +24,13 @@ var ErrNotWhole = errors.New("it cannot be loaded whole")
 
 // mostHealed is how many damaged pages a whole load fetches, at about half a millisecond each, before it gives way to paging.
 const mostHealed = 256
+
+const (
+	// Until wakes have shown more, paging is guessed to cost one part in so many of Options.WholeWithin.
+	guessesInWithin = 3
+	// leastWithin lets a server's load queue behind that of its own app.
+	leastWithin = 100 * time.Millisecond
+)
 
 // overwrite replaces the zeros that a page gets if it is read from outside before it is loaded, as ps reads a process's arguments.
 func (s *space) overwrite(page uint64, content []byte) error {
@@ -120,7 +127,7 @@ func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize
 		if p.opts.MemoryBytes > 0 && size.MemoryBytes > p.opts.MemoryBytes*3/4 {
 			continue
 		}
-		if booking, ok := p.opts.Pace.TryLoad(size, p.timeForWhole(pages, bequest)); ok {
+		if booking, ok := p.opts.Pace.TryLoad(p.opts.Stack, size, p.limitsOfWhole(size, bequest)); ok {
 			return booking, size, memories
 		}
 	}
@@ -133,7 +140,9 @@ func (p *Pager) bookCopies(pages int) error {
 		return nil
 	}
 	size := pace.LoadSize{MemoryBytes: int64(pages) * pageSize}
-	booking, ok := p.opts.Pace.TryLoad(size, p.timeForWhole(int(p.workingSetBytes/pageSize)+pages, p.bequest))
+	limits := p.limitsOfWhole(p.sizeOf(int(p.workingSetBytes/pageSize)+pages), p.bequest)
+	limits.Saves = math.MaxInt64 // paging would now have to start over
+	booking, ok := p.opts.Pace.TryLoad(p.opts.Stack, size, limits)
 	if !ok {
 		return fmt.Errorf("%w: its forks need %d MB of copies", ErrNotWhole, size.MemoryBytes>>20)
 	}
@@ -144,17 +153,29 @@ func (p *Pager) bookCopies(pages int) error {
 	return nil
 }
 
-// timeForWhole returns how long a load of so many pages may take, which is longer where paging is known to be dear.
-func (p *Pager) timeForWhole(pages int, bequest *bequest) time.Duration {
+// limitsOfWhole returns what a whole load of that size may take.
+func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLimits {
 	for _, st := range p.stores[:len(p.originals)] {
-		if 2*awaitedPages(st.Memory) >= pages { // its working set alone would take half as long
-			return math.MaxInt64
+		if 2*int64(awaitedPages(st.Memory))*pageSize >= size.MemoryBytes { // its working set alone would take half as long
+			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
 		}
 	}
+	within, guess := p.opts.WholeWithin, p.opts.WholeWithin/guessesInWithin
 	if bequest != nil { // each worker would fault for its own copy
-		return 2 * p.opts.WholeWithin
+		within, guess = 2*within, guess*time.Duration(len(p.originals))
 	}
-	return p.opts.WholeWithin
+	return pace.LoadLimits{Within: max(within, leastWithin), Saves: p.layout.Toll.Expected(guess, float64(size.DiskBytes)/float64(size.MemoryBytes))}
+}
+
+// passOn gives the next image's layout what the wakes have shown so far.
+func (p *Pager) passOn(next *layout) {
+	next.Wakes, next.WholeWakes = p.layout.Wakes+1, p.layout.WholeWakes
+	if p.isWhole() {
+		next.WholeWakes++
+		next.Toll = p.layout.Toll.AfterWhole()
+	} else {
+		next.Toll = p.layout.Toll.AfterPaged(p.watch.firstFaults.Load(), p.watch.firstBytes.Load())
+	}
 }
 
 // wantsOf lists the pending pages of the first memories. The target is the memory, or its complement for pages that go in unprotected.
