@@ -44,6 +44,26 @@ func TestLoadsAreBookedAsFarAsTheBacklogAndTheirLatenessAllow(t *testing.T) {
 	})
 }
 
+func TestALoadMustSaveMoreThanItTakesFromAllWakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := nodeForLoads(4 << 30)
+		isWorth := func(saves time.Duration) bool {
+			b, ok := s.TryLoad("a", heapOfObjects, LoadLimits{Within: time.Hour, Saves: saves})
+			b.End()
+			return ok
+		}
+		require.NoError(t, s.AdmitWake(t.Context(), "a"))
+		require.False(t, isWorth(20*time.Millisecond))
+		require.True(t, isWorth(45*time.Millisecond))
+		require.NoError(t, s.AdmitWake(t.Context(), "b"))
+		require.False(t, isWorth(45*time.Millisecond))
+		answered, err := s.AdmitRequest(t.Context(), "b")
+		require.NoError(t, err)
+		answered()
+		require.True(t, isWorth(45*time.Millisecond))
+	})
+}
+
 func TestLoadsAndPromisesCountEachOthersMemory(t *testing.T) {
 	s := nodeForLoads(2 << 30)
 	require.True(t, s.PromiseMemory("other", 400<<20))

@@ -61,6 +61,27 @@ func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
 	}
 }
 
+func TestATreeIsLoadedWholeOnlyWhileItsWakesHaveShownThatPagingIsDear(t *testing.T) {
+	t.Parallel()
+	const pages = 4 * megabyte / image.PageSize
+	s := boot(t, compile(t, "heap"), "4")
+	wakesWhole := func() bool {
+		s.Sleep()
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin = time.Microsecond }))
+		return s.Pager.IsWhole()
+	}
+	require.False(t, wakesWhole(), "the guess is that paging is cheap")
+	for route := range 3 {
+		s.cycleOffTheClock()
+		s.do("read", route+1, pages/16)
+	}
+	require.True(t, wakesWhole())
+	for wakes := 0; wakesWhole(); wakes++ {
+		require.Less(t, wakes, 30, "that is forgotten")
+	}
+	s.do("scan", 0, pages)
+}
+
 func TestAWholeLoadFetchesADamagedPage(t *testing.T) {
 	t.Parallel()
 	s, standby := bootHeap(t), t.TempDir()
