@@ -19,7 +19,7 @@ Both went through the fault path's reads: raw pages, 128 at a time in the order 
 | A whole tree is registered for write protection alone | It needs no markers, and its new pages, unmaps and moves never wait for the node. Forks still report, or a new worker would be stored anew. V8's gaps must fault, so it keeps its events |
 | A parent is loaded before it forks | See below |
 
-**The rule.** A load is expected to take the longer of its bytes at 2.5 GB/s (less on a disk that is known to be slow) and its pages at 2.4 µs over the cores. That is added to what the loads under way have left,
+**The first rule,** to which [the cost of paging was added later](choosing-whole-loads.md). A load is expected to take the longer of its bytes at 2.5 GB/s (less on a disk that is known to be slow) and its pages at 2.4 µs over the cores. That is added to what the loads under way have left,
 and multiplied by how late recent loads were. So cold memory and busy cores need no gauge of their own. An app may take 100 ms. PostgreSQL and Redis may take 15, since a query or a key is a few dozen pages:
 100 MB of Redis would add 40 ms to each lone wake. Neither figure was tuned.
 
@@ -91,7 +91,7 @@ The likely reader was someone's `ps`: reading a process's arguments from outside
 
 - **Memory.** An awake part holds all of its image, where it held what it had touched. So a load is booked only while a quarter of the node stays free.
 - **A known route.** It waits for all pages, where it waited for its working set. That is the likely reason why, with random heaps of 128 MB, a lone wake takes 74 ms where `193cba1` took 44,
-  and [a burst and a slow disk are slower too](../runs/what-whole-loads-cost.md). The rule does not ask what paging would have cost.
+  and [a burst and a slow disk are slower too](../runs/what-whole-loads-cost.md). The first rule did not ask what paging would have cost.
 - **The working set learns nothing in a whole wake.** It is kept, for the wakes of a burst that the backlog leaves to paging. Forgetting it was weighed: those would then start with nothing.
 - **Damage is met sooner.** At first that cost a boot, for a page that might never be needed. Now the wake starts over with paging, each time, until that page is replaced. So it does if over 256 pages must be fetched, or if forks that do not inherit need more room than there is: see [what a test found](../runs/breaking-pages.md).
 

@@ -27,7 +27,7 @@ const mostHealed = 256
 
 const (
 	// Until wakes have shown more, paging is guessed to cost one part in so many of Options.WholeWithin.
-	guessesInWithin = 3
+	guessesInWithin = 4
 	// leastWithin lets a server's load queue behind that of its own app.
 	leastWithin = 100 * time.Millisecond
 )

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// faultTime is how long a program waits for a page from a good disk, with both hand-overs.
-	faultTime = 300 * time.Microsecond
+	faultTime = 250 * time.Microsecond
 	// faultBytes of windows and streams take as long as one more fault.
 	faultBytes = 512 << 10
 	// tollLearning is the weight of the latest wake.
