@@ -65,6 +65,9 @@ func (p *Pager) startWhole() {
 	if p.opts.WholeWithin == 0 && !p.opts.Eager {
 		return
 	}
+	if variant() == "P" {
+		return
+	}
 	bequest := p.findBequest()
 	booking, size, memories := p.bookWhole(bequest)
 	if memories == 0 {
@@ -164,6 +167,14 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 	if bequest != nil { // each worker would fault for its own copy
 		within, guess = 2*within, guess*time.Duration(len(p.originals))
 	}
+	if v := variant(); v == "W" || v == "S" && within < 50*time.Millisecond {
+		if v == "S" {
+			return pace.LoadLimits{Within: leastWithin, Saves: 60 * time.Millisecond}
+		}
+		return pace.LoadLimits{Within: within, Saves: math.MaxInt64}
+	} else if v == "D" {
+		return pace.LoadLimits{Within: max(within, leastWithin), Saves: 2 * p.layout.Toll.Expected(guess, float64(size.DiskBytes)/float64(size.MemoryBytes))}
+	}
 	return pace.LoadLimits{Within: max(within, leastWithin), Saves: p.layout.Toll.Expected(guess, float64(size.DiskBytes)/float64(size.MemoryBytes))}
 }
 
@@ -220,3 +231,5 @@ func (p *Pager) Watches() (watches []Watch) {
 	}
 	return watches
 }
+
+func variant() string { b, _ := os.ReadFile(os.Getenv("VARIANT_FILE")); return string(b) }

@@ -197,7 +197,11 @@ func Run(ctx context.Context, config Config, out io.Writer) (_ *report.Report, e
 	}
 	for _, name := range r.Scenarios {
 		r.say("%s: starting", name)
-		if err := scenarios[name](r, ctx); err != nil {
+		each := r.variants
+		if name == "slow-disk" {
+			each = func(f func() error) error { return f() }
+		}
+		if err := each(func() error { return scenarios[name](r, ctx) }); err != nil {
 			return r.report, fmt.Errorf("%s: %w", name, err)
 		}
 		if err := r.audit(ctx, r.stacks); err != nil {

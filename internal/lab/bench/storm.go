@@ -252,5 +252,5 @@ func (r *run) slowDisk(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.storms(ctx, stacks, "slow-disk")
+	return r.variants(func() error { return r.storms(ctx, stacks, "slow-disk") })
 }
