@@ -36,6 +36,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a release's files are merged in without undoing the app's. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
+| Memory | [choosing-whole-loads](design/choosing-whole-loads.md) | A part is loaded whole only where that costs less than the faults that its earlier wakes had. Stands: yes. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
 | Memory | [faults-without-convoys](design/faults-without-convoys.md) | A fault brings its window on its own thread, lends its priority to copies, and passes the disk's lock. Stands: yes. |
 | Memory | [first-wake](design/first-wake.md) | Surveys learn a working set before the first sleep. Stands: yes; paging-policy weighs them. |
