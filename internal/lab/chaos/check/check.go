@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
@@ -51,6 +49,7 @@ const (
 	Jobs         = "jobs"
 	Ends         = "ends"
 	LetGo        = "let-go"
+	StartTime    = "start-time"
 )
 
 var promises = []struct {
@@ -92,6 +91,7 @@ var promises = []struct {
 	{Jobs, true, checkJobs},
 	{Ends, true, checkEnds},
 	{LetGo, true, checkLetGo},
+	{StartTime, true, checkStartTime},
 }
 
 // Verdict is how one promise fared.
@@ -209,17 +209,6 @@ func (r *run) around(stack string) *run {
 func (r *run) ordered(verb history.Verb, target string, span history.Span) bool {
 	return slices.ContainsFunc(r.Orders, func(o *history.Order) bool {
 		return o.Verb == verb && (target == "" || o.Target == target) && o.Overlaps(span)
-	})
-}
-
-// entranceFailed reports whether the node that the client called was itself dead or paused.
-func (r *run) entranceFailed(c *history.Call) bool {
-	const startUp = 2 * time.Second // until it listens again, and the client's old connections are gone
-	span := history.Span{Start: c.Start.Add(-startUp), End: c.End}
-	return slices.ContainsFunc(r.Faults, func(f *history.Fault) bool {
-		// A busy machine starts a node more slowly. One that does not listen yet has taken nothing.
-		notYetListening := f.Start <= c.Start && c.Start < f.Rejoined && strings.HasSuffix(c.Error, syscall.ECONNREFUSED.Error())
-		return f.Stops(c.Node) && (f.Overlaps(span) || notYetListening)
 	})
 }
 

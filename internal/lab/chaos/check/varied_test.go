@@ -91,8 +91,14 @@ func TestEachViolationOfAVariedLoadIsReported(t *testing.T) {
 			c := s.call(witness.CacheRead)
 			c.Reply.Arrival.Boot, c.Reply.Filling = 2, 2
 		}, check.CacheKept},
-		"a node that is slow to listen":                     {func(s *script) { s.callDuringSlowStart().Error = "connect: connection refused" }, ""},
+		"a node that is slow to listen":                     {func(s *script) { s.callDuringSlowStart().Error = "connect: connection refused" }, check.StartTime},
 		"a node that is slow to start, and drops a request": {func(s *script) { s.callDuringSlowStart().Error = "EOF" }, check.Outcomes},
+		"a node that stops listening as it rejoins": {func(s *script) {
+			s.fault(history.Kill, time.Second, "n0")
+			s.Faults[0].Rejoined = s.pass(5 * time.Second).End.Add(time.Second)
+			s.call(witness.Read)
+			s.send(witness.Read).Error = "connect: connection refused"
+		}, check.Outcomes},
 		"a reboot that could not be prepared": {func(s *script) {
 			s.fault(history.Reboot, time.Second, "n1")
 			s.begin(history.PrepareReboot, "n1", time.Second)
