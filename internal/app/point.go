@@ -31,13 +31,14 @@ const (
 	AtSleep       Cause = "sleep"
 	Marked        Cause = "mark"
 	BeforeDeploy  Cause = "before deploy"
+	AfterDeploy   Cause = "after deploy"
 	BeforeRestore Cause = "before restore"
 	BeforeRewind  Cause = "before rewind"
 	AfterRewind   Cause = "after rewind"
 )
 
-// IsRoutine reports whether nobody has asked for such a point, or for what led to it.
-func (c Cause) IsRoutine() bool { return c == AfterWrites || c == AtSleep }
+// IsRoutine reports whether nobody has asked for such a point, and it undoes no verb.
+func (c Cause) IsRoutine() bool { return c == AfterWrites || c == AtSleep || c == AfterDeploy }
 
 // Moment is how a user names a point. One field is set.
 type Moment struct {

@@ -121,6 +121,20 @@ func (a *API) originOf(ctx context.Context, id app.ID) (app.ID, error) {
 	return app.ID(entry.Value), err
 }
 
+// unfinished is a stack's origin while its volumes are being filled.
+const unfinished app.ID = "unfinished"
+
+// checkNotHalfFilled keeps a first deploy from running on what a restore has left.
+func (a *API) checkNotHalfFilled(ctx context.Context, id app.ID) error {
+	if state, err := a.Stacks.Peek(id); err != nil || state.DataWritten+state.DBWritten == 0 {
+		return err
+	}
+	if origin, err := a.originOf(ctx, id); origin == "" {
+		return err
+	}
+	return verb.ErrHalfFilled
+}
+
 func (a *API) createToUnarchive(call *stackCall) error {
 	if call.limited {
 		return failure(http.StatusForbidden, "only the cluster's own token can read the archive")
@@ -162,8 +176,12 @@ func (a *API) fillFromArchive(call stackCall) (point client.Point, _ error) {
 		if err := a.Bundles.Replicate(ctx, release.Bundle, a.Stacks.Replicas(call.id)); err != nil {
 			return err
 		}
-		return verb.Fill(ctx, a.Stacks, call.id, fetched.Volumes, release, func(app.Release) error {
-			_, err := a.Cluster.Directory.Put(ctx, originKey(call.id), []byte(asked.ID), directory.AnyVersion)
+		return verb.Fill(ctx, a.Stacks, call.id, fetched.Volumes, release, func(whole bool) error {
+			origin := unfinished
+			if whole {
+				origin = asked.ID
+			}
+			_, err := a.Cluster.Directory.Put(ctx, originKey(call.id), []byte(origin), directory.AnyVersion)
 			return err
 		})
 	})

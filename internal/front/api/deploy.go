@@ -115,13 +115,17 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		deploy := func() (app.Release, error) {
 			return verb.Deploy(call.Context(), a.Stacks, call.id, func(current app.Release) (app.Release, error) {
 				begun, first = true, current.Version == 0
-				if change.Home != "" && !first {
+				if first {
+					if err := a.checkNotHalfFilled(call.Context(), call.id); err != nil {
+						return current, err
+					}
+				} else if change.Home != "" {
 					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
 				}
 				next, err := a.nextRelease(call, change, current, out)
 				letGo = a.Bundles.Hold(next.Bundle)
 				return next, err
-			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out, Recording: announce})
+			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, MarkAfter: a.Archiver != nil, Out: out, Recording: announce})
 		}
 		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
 		giveUp := time.Now().Add(findTimeout)

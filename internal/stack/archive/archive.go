@@ -38,6 +38,9 @@ type Lineage struct {
 	Name   string
 }
 
+// A stack's points are numbered by their IDs, plus a turn for each time that its log has gone back, as it does with old disks.
+const turn = 1_000_000_000_000_000
+
 // place names a link.
 type place struct {
 	_                  struct{} `cbor:",toarray"`

@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/bucket"
 )
@@ -48,4 +51,28 @@ func TestALinkBuildsOnlyOnAPointOfThisHistory(t *testing.T) {
 		require.Equal(t, place{Point: 2, First: 2}, next.place)
 		require.Zero(t, from)
 	}
+}
+
+func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := bucket.Open(t.TempDir(), "key")
+		require.NoError(t, err)
+		ctx, l := t.Context(), Lineage{store, "own"}
+		a := &Archiver{Options: Options{Roster: func(context.Context) (Roster, error) { return Roster{}, nil }}, lineage: l}
+		chosen := func() []app.ID {
+			roster, err := l.Roster(ctx)
+			require.NoError(t, err)
+			ids, err := l.Choose(ctx, roster, "")
+			require.NoError(t, err)
+			return ids
+		}
+		require.NoError(t, a.saveRoster(ctx))
+		time.Sleep(time.Second)
+		brief := link{At: ledger.Points{{ID: 1, UnixMS: time.Now().UnixMilli()}}}
+		require.NoError(t, l.save(ctx, l.pathOf("brief.a", place{Point: 1, First: 1})+linkSuffix, brief))
+		require.Equal(t, []app.ID{"brief.a"}, chosen())
+		time.Sleep(rosterEvery)
+		require.NoError(t, a.saveRoster(ctx))
+		require.Empty(t, chosen())
+	})
 }

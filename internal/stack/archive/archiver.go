@@ -89,7 +89,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 }
 
-// survey makes up for a lost note, and for the point that an upgrade or a deploy without writes has not made.
+// survey makes up for a lost note, and for the point that an upgrade or a deploy that was cut short has not made.
 func (a *Archiver) survey(ctx context.Context, id app.ID) {
 	state, err := a.Stacks.Peek(id)
 	if err != nil || !a.answersFor(id, state) {
@@ -224,10 +224,13 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 		status.Time = stored.Time()
 	}
 	points := state.History.Points
-	if at := slices.IndexFunc(points, func(p ledger.Point) bool { return p.ID > stored.ID }); at >= 0 {
-		status.Lag = max(time.Since(points[at].Time()), time.Millisecond)
+	later := points[slices.Index(points, stored)+1:]
+	if at := slices.IndexFunc(later, func(p ledger.Point) bool { return isAfter(p, stored) }); at >= 0 {
+		status.Lag = max(time.Since(later[at].Time()), time.Millisecond)
 	} else if len(points) == 0 {
 		status.Failure = "the app has no point to upload: see `tidewell history`"
+	} else if release, _ := state.Release(); release.Version != state.History.Newest().Version {
+		status.Lag = max(time.Since(release.Created), time.Millisecond)
 	}
 	return status
 }

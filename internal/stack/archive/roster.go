@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"path"
-	"reflect"
 	"strings"
 	"time"
 
@@ -60,16 +59,13 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 	return err
 }
 
-// keepRoster is the work of one node of the first shard. It also writes one that has not changed now and then, over any that a stale node has left.
+// keepRoster is the work of one node of the first shard. It writes one that has not changed too: its time tells a destroyed app from a new one.
 func (a *Archiver) keepRoster(ctx context.Context) {
-	var stored Roster
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var err error
 		began := time.Now()
 		if a.isFirstUp(a.Cluster.Directory.Voters(0)) {
-			stored, err = a.saveRoster(ctx, stored)
-		} else {
-			stored = Roster{}
+			err = a.saveRoster(ctx)
 		}
 		a.mu.Lock()
 		if pause = rosterEvery; err == nil {
@@ -82,20 +78,17 @@ func (a *Archiver) keepRoster(ctx context.Context) {
 	}
 }
 
-func (a *Archiver) saveRoster(ctx context.Context, stored Roster) (Roster, error) {
+func (a *Archiver) saveRoster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
 	defer cancel()
 	if err := a.checkKey(ctx); err != nil {
-		return stored, err
+		return err
 	}
 	now := time.Now()
 	roster, err := a.Roster(ctx)
-	if roster.UnixMS = stored.UnixMS; err != nil || reflect.DeepEqual(roster, stored) && now.Sub(time.UnixMilli(stored.UnixMS)) < surveyEvery {
-		return stored, err
+	if err != nil {
+		return err
 	}
 	roster.UnixMS = now.UnixMilli()
-	if err := a.lineage.save(ctx, a.lineage.rosterPath(), roster); err != nil {
-		return Roster{}, err
-	}
-	return roster, nil
+	return a.lineage.save(ctx, a.lineage.rosterPath(), roster)
 }

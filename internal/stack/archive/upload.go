@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A link that this node has written is built on unseen for trustLinkFor. With an upload's time that is well within oldChainsStay.
+	// A stack with no new point is looked up in the store once in trustLinkFor. An upload must end well within oldChainsStay.
 	trustLinkFor, uploadTimeout, oldChainsStay = time.Hour, 6 * time.Hour, 24 * time.Hour
 	// A chain ends at mostLinks, or once its changes are larger than the volumes.
 	mostLinks = 1000
@@ -33,19 +33,27 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	if err := a.checkKey(ctx); err != nil {
 		return last, err
 	}
-	if time.Since(last.listed) > trustLinkFor {
-		found, err := a.tidy(ctx, id)
-		if err != nil {
-			return last, err
-		}
-		last = head{found, time.Now()}
-	}
-	state, err := a.Stacks.Peek(id)
-	if err != nil || state.History.Newest().ID <= last.point().ID {
+	hint, err := a.Stacks.Peek(id)
+	if err != nil || !isAfter(hint.History.Newest(), last.point()) && time.Since(last.listed) < trustLinkFor {
 		return last, err
 	}
-	next, from := nextLink(last.link, state.State)
-	if err := a.uploadFiles(ctx, id, next.Release.Bundle); err != nil {
+	found, err := a.tidy(ctx, id)
+	if err != nil {
+		return last, err
+	}
+	last = head{found, time.Now()}
+	state, stored := hint.State, last.point()
+	if newest := state.History.Newest(); newest.ID <= stored.ID && isAfter(newest, stored) { // the log has gone back, unless this replica is behind
+		if state, err = a.Stacks.Confirmed(ctx, id); err != nil {
+			return last, err
+		}
+	}
+	next, from := nextLink(last.link, state)
+	isNew := isAfter(next.point(), stored)
+	if isNew || stored.ID != 0 && next.point() == stored {
+		err = a.uploadFiles(ctx, id, next.Release.Bundle, isNew)
+	}
+	if err != nil || !isNew {
 		return last, err
 	}
 	name := a.lineage.pathOf(id, next.place)
@@ -65,7 +73,10 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	return last, err
 }
 
-// tidy removes old chains, and returns the newest link. That is zero, so that a new chain begins, if its own has lost an object.
+// isAfter goes by the time too, since a log that has gone back gives out its IDs again.
+func isAfter(p, stored ledger.Point) bool { return p.ID > stored.ID || p.UnixMS > stored.UnixMS }
+
+// tidy removes old chains, and returns the newest link. That has only its place, so that a new chain begins, if its own has lost an object.
 func (a *Archiver) tidy(ctx context.Context, id app.ID) (link, error) {
 	objects, err := a.lineage.objectsOf(ctx, id)
 	if err != nil {
@@ -73,7 +84,7 @@ func (a *Archiver) tidy(ctx context.Context, id app.ID) (link, error) {
 	}
 	newest, err := a.lineage.newestOf(ctx, id, objects)
 	if errors.Is(err, errNothing) || errors.Is(err, bucket.ErrDamaged) || err == nil && !isWhole(newest.place, objects) {
-		return link{}, nil
+		return link{place: newest.place}, nil
 	} else if err != nil {
 		return link{}, err
 	}
@@ -101,12 +112,16 @@ func isWhole(newest place, objects []object) bool {
 func nextLink(last link, state ledger.State) (next link, from ledger.Point) {
 	from, to := last.point(), state.History.Newest()
 	release, _ := state.FindRelease(to.Version)
-	next = link{place: place{Point: to.ID, First: to.ID}, At: ledger.Points{to}, Release: release}
+	number := last.place.Point/turn*turn + to.ID
+	if to.ID <= from.ID {
+		number += turn
+	}
+	next = link{place: place{Point: number, First: number}, At: ledger.Points{to}, Release: release}
 	emptied := from.Data != 0 && to.Data == 0 || from.DB != 0 && to.DB == 0
 	if emptied || !slices.Contains(state.History.Points, from) || last.Links >= mostLinks || last.Bytes > state.DataBytes+state.DBBytes {
 		return next, ledger.Point{}
 	}
-	next.place.From, next.place.First = from.ID, last.place.First
+	next.place.From, next.place.First = last.place.Point, last.place.First
 	next.Previous, next.Links, next.Bytes = last.place, last.Links+1, last.Bytes
 	return next, from
 }
@@ -142,24 +157,25 @@ func (a *Archiver) writeChanges(w io.Writer, id app.ID, from, to ledger.Point) (
 	return bytes, err
 }
 
-// uploadFiles reads back a bundle that this node has not seen there lately, and stores it unless it is whole.
-func (a *Archiver) uploadFiles(ctx context.Context, id app.ID, bundle string) error {
+// uploadFiles stores what the archive lacks of a bundle. With readBack that includes what is damaged, unless this node has read it lately.
+func (a *Archiver) uploadFiles(ctx context.Context, id app.ID, bundle string, readBack bool) error {
 	if _, err := a.Bundles.Ensure(ctx, bundle, a.Stacks.Replicas(id)); err != nil {
 		return err
 	}
 	for _, digest := range a.Bundles.WithLenders([]string{bundle}) {
-		if a.storedFiles.Contains(digest) {
-			continue
+		name, unread := a.lineage.filesPath(digest), readBack && !a.storedFiles.Contains(digest)
+		err := a.lineage.Bucket.Find(ctx, name)
+		if err == nil && unread {
+			err = a.lineage.Bucket.Read(ctx, name, func(io.Reader) error { return nil })
 		}
-		name := a.lineage.filesPath(digest)
-		err := a.lineage.Bucket.Read(ctx, name, func(io.Reader) error { return nil })
 		if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
 			err = a.lineage.Bucket.Write(ctx, name, func(w io.Writer) error { return a.Bundles.Export(digest, a.paced(ctx, w)) })
 		}
 		if err != nil {
 			return err
+		} else if unread {
+			a.storedFiles.Add(digest, struct{}{})
 		}
-		a.storedFiles.Add(digest, struct{}{})
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ type DeployOptions struct {
 	NoStart bool
 	// Migrate runs the release's migration command first, if it has one.
 	Migrate bool
+	// MarkAfter has a point follow the release, which an app that stays awake and writes nothing would not get.
+	MarkAfter bool
 	// Out gets the output of the migration and of the new version's boot. It may be nil.
 	Out io.Writer
 	// Recording, if set, is told of the release just before it is recorded. Its error calls the deploy off.
@@ -41,6 +43,11 @@ func Deploy(ctx context.Context, m *stack.Manager, id app.ID, edit func(current 
 		return app.Release{}, err
 	}
 	release, err := deploy(ctx, v, edit, opts)
+	if err == nil && opts.MarkAfter {
+		if await, err := v.Mark(ctx, app.AfterDeploy, ""); err == nil { // nothing fails the deploy now
+			_, _ = await()
+		}
+	}
 	v.Leave()
 	if err == nil && (opts.NoStart || release.Static != "") && !v.InUse() {
 		_ = v.Sleep(ctx, stack.Order{}) // or else it sleeps when it is idle

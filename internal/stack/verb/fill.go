@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -13,17 +14,17 @@ import (
 // Why a stack is not filled.
 var (
 	ErrDeployed   = errors.New("an app of that name exists, and was left as it is")
-	ErrHalfFilled = errors.New("an earlier try was cut short, and has now been cleared away: try again")
+	ErrHalfFilled = errors.New("an earlier restore from the archive was cut short, and has now been cleared away: try again")
 )
 
 // Fill gives a new stack the content of volumes, and then its first release, before which it serves nothing.
-// Recording is that of DeployOptions.
-func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part]*volume.Store, release app.Release, recording func(app.Release) error) error {
+// It calls note before the first write, and again before the release is recorded. Its error ends the work.
+func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part]*volume.Store, release app.Release, note func(whole bool) error) error {
 	v, err := m.Visit(ctx, id, stack.ToDeploy)
 	if err != nil {
 		return err
 	}
-	err = fillVolumes(ctx, v, volumes)
+	err = fillVolumes(ctx, v, volumes, note)
 	if v.Leave(); err != nil {
 		return err
 	}
@@ -35,11 +36,11 @@ func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part
 			return release, ErrDeployed
 		}
 		return release, nil
-	}, DeployOptions{NoStart: true, Recording: recording})
+	}, DeployOptions{NoStart: true, Recording: func(app.Release) error { return note(true) }})
 	return err
 }
 
-func fillVolumes(ctx context.Context, v stack.Visit, volumes map[app.Part]*volume.Store) error {
+func fillVolumes(ctx context.Context, v stack.Visit, volumes map[app.Part]*volume.Store, note func(whole bool) error) error {
 	done, err := v.BeginChange()
 	if err != nil {
 		return err
@@ -49,6 +50,8 @@ func fillVolumes(ctx context.Context, v stack.Visit, volumes map[app.Part]*volum
 		return ErrDeployed
 	} else if state.DataWritten+state.DBWritten > 0 {
 		return ErrHalfFilled
+	} else if err := note(false); err != nil {
+		return err
 	}
 	for _, part := range ledger.PointParts {
 		log, err := v.VolumeLog(part)
@@ -58,6 +61,7 @@ func fillVolumes(ctx context.Context, v stack.Visit, volumes map[app.Part]*volum
 		if err := volumes[part].CopyTo(ctx, log); err != nil {
 			return err
 		}
+		failpoint.Hit("fill.copied." + string(part))
 	}
 	return nil
 }

@@ -115,6 +115,15 @@ func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) erro
 	return nil
 }
 
+// Find is Read without the content, so it notices no damage.
+func (b *Bucket) Find(ctx context.Context, name string) error {
+	content, err := b.store.get(ctx, name)
+	if err != nil {
+		return fmt.Errorf("find %s in the archive: %w", name, err)
+	}
+	return content.Close()
+}
+
 func (b *Bucket) decode(content io.Reader, use func(io.Reader) error) error {
 	opened, err := age.Decrypt(content, b.open)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
