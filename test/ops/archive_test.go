@@ -53,10 +53,25 @@ func requireShop(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, "sesame word-first word-kept\nfirst\nkept", c.Tidewell("run", name, "sh", "-ec", look))
 }
 
+// killWhileRestoring kills whichever node gets the app, once it has the data and before the release.
+func killWhileRestoring(c *harness.Cluster) {
+	var traps []*harness.Trap
+	for _, n := range c.Nodes {
+		traps = append(traps, c.Arm(n, "fill.copied", "kill"))
+	}
+	c.Refused("restore-cluster")
+	for i, trap := range traps {
+		if trap.Fired() {
+			c.Restart(c.Nodes[i])
+		}
+		trap.Release()
+	}
+}
+
 func TestAClusterComesBackFromItsArchiveAlone(t *testing.T) {
 	t.Parallel()
 	archive, key := filepath.Join(harness.TempDir(t), "archive"), keyFile(t, "right")
-	opts := harness.Options{NodeFlags: []string{"--archive", archive, "--archive-key-file", key}}
+	opts := harness.Options{Faults: true, NodeFlags: []string{"--archive", archive, "--archive-key-file", key}}
 	lost := harness.Start(t, opts)
 	lost.Deploy("early", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
 	lost.Eventually("the missing store is reported", func() bool { return strings.Contains(lost.Status("early").Archive.Failure, "no such file") })
@@ -81,6 +96,9 @@ func TestAClusterComesBackFromItsArchiveAlone(t *testing.T) {
 	require.Contains(t, c.Refused("restore-cluster"), ".data from the archive: it is damaged")
 	require.NotContains(t, c.Tidewell("ls"), "shop")
 	require.NoError(t, os.WriteFile(object, whole, 0o600))
+
+	killWhileRestoring(c)
+	require.Contains(t, c.Refused("restore-cluster"), "shop: an earlier try was cut short")
 
 	require.Contains(t, c.Tidewell("restore-cluster"), "early was restored earlier")
 	requireShop(t, c, "shop")

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -24,6 +25,7 @@ func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part
 		return err
 	}
 	err = fillVolumes(ctx, v, volumes)
+	failpoint.Hit("fill.copied")
 	if v.Leave(); err != nil {
 		return err
 	}
