@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,5 +75,23 @@ func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
 		time.Sleep(rosterEvery)
 		require.NoError(t, a.saveRoster(ctx))
 		require.Empty(t, chosen())
+	})
+}
+
+func TestANodeLeavesALineageThatTheClusterHasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var name atomic.Value
+		steps := make(chan string, 4)
+		name.Store("old")
+		go followLineage(t.Context(), func() (string, error) { return name.Load().(string), nil }, func(ctx context.Context, name string) {
+			steps <- "begin " + name
+			<-ctx.Done()
+			steps <- "end " + name
+		})
+		time.Sleep(3 * surveyEvery)
+		name.Store("new")
+		time.Sleep(2 * surveyEvery)
+		require.Len(t, steps, 3)
+		require.Equal(t, []string{"begin old", "end old", "begin new"}, []string{<-steps, <-steps, <-steps})
 	})
 }

@@ -43,7 +43,7 @@ type Options struct {
 // Archiver uploads the points of the stacks that are at home on one node. Nothing ever waits for it.
 type Archiver struct {
 	Options
-	lineage     Lineage // set before any upload
+	lineage     Lineage // changes only while nothing is uploaded
 	storedFiles *expirable.LRU[string, struct{}]
 	queued      chan struct{}
 	keyFits     atomic.Bool
@@ -71,17 +71,22 @@ func New(opts Options) *Archiver {
 
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context) {
-	name, err := OwnLineage(ctx, a.Cluster.Directory)
-	for ; err != nil; name, err = OwnLineage(ctx, a.Cluster.Directory) {
-		if !wait.For(ctx, retryPause) {
-			return
-		}
+	followLineage(ctx, func() (string, error) { return OwnLineage(ctx, a.Cluster.Directory) }, a.runUnder)
+}
+
+func (a *Archiver) runUnder(ctx context.Context, lineage string) {
+	a.mu.Lock()
+	a.lineage = Lineage{a.Bucket, lineage}
+	for _, p := range a.stacks {
+		p.head = head{}
 	}
-	a.lineage = Lineage{a.Bucket, name}
+	a.mu.Unlock()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	for range uploadsAtOnce {
-		go a.work(ctx)
+		workers.Go(func() { a.work(ctx) })
 	}
-	go a.keepRoster(ctx)
+	workers.Go(func() { a.keepRoster(ctx) })
 	for ok := true; ok; ok = wait.For(ctx, a.Stacks.ChoreGap(surveyEvery)) {
 		for _, id := range a.Stacks.Held() {
 			a.survey(ctx, id)

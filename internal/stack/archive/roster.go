@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -37,6 +38,25 @@ func OwnLineage(ctx context.Context, dir *directory.Directory) (string, error) {
 		entry, err = dir.Get(ctx, lineageKey)
 	}
 	return string(entry.Value), err
+}
+
+// followLineage runs work under one name at a time. The cluster gets another if the shard that had it is made again,
+// and a node that kept to the old one would leave neither whole.
+func followLineage(ctx context.Context, read func() (string, error), work func(context.Context, string)) {
+	var working sync.WaitGroup
+	current, stop := "", func() {}
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		name, err := read()
+		if pause = surveyEvery; err != nil {
+			pause = retryPause
+		} else if name != current {
+			stop()
+			working.Wait()
+			under, cancel := context.WithCancel(ctx)
+			current, stop = name, cancel
+			working.Go(func() { work(under, name) })
+		}
+	}
 }
 
 // Roster reads the lineage's.

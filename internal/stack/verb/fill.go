@@ -25,6 +25,7 @@ func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part
 		return err
 	}
 	err = fillVolumes(ctx, v, volumes, note)
+	failpoint.Hit("fill.copied")
 	if v.Leave(); err != nil {
 		return err
 	}
