@@ -8,6 +8,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
 | Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
@@ -307,6 +308,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [upload-names-memory](bugs/fixed/upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory. | fixed |
 | [drained-never-renewed](bugs/fixed/drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so. | fixed |
 | [postgres-mixed-modules](bugs/fixed/postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server. | fixed |
+| [archive-called-current](bugs/fixed/archive-called-current.md) | B | The archive called apps current that a restore gave back wrong, or not at all | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
