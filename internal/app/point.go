@@ -31,13 +31,14 @@ const (
 	AtSleep       Cause = "sleep"
 	Marked        Cause = "mark"
 	BeforeDeploy  Cause = "before deploy"
+	AfterDeploy   Cause = "after deploy"
 	BeforeRestore Cause = "before restore"
 	BeforeRewind  Cause = "before rewind"
 	AfterRewind   Cause = "after rewind"
 )
 
-// IsRoutine reports whether nobody has asked for such a point, or for what led to it.
-func (c Cause) IsRoutine() bool { return c == AfterWrites || c == AtSleep }
+// IsRoutine reports whether nobody has asked for such a point, and it undoes no verb.
+func (c Cause) IsRoutine() bool { return c == AfterWrites || c == AtSleep || c == AfterDeploy }
 
 // Moment is how a user names a point. One field is set.
 type Moment struct {
@@ -81,4 +82,14 @@ func CheckLabel(label string) error {
 		return fmt.Errorf("the label %q reads as a point's number or a time: add a word, as in mark-%[1]s", label)
 	}
 	return nil
+}
+
+// Archived says how far the archive has come with an app.
+type Archived struct {
+	// Point is the newest that it holds, or 0.
+	Point uint64    `json:"point"`
+	Time  time.Time `json:"time,omitzero"`
+	// Lag is how long the next point has waited.
+	Lag     time.Duration `json:"lag_ns"`
+	Failure string        `json:"failure,omitempty"`
 }
