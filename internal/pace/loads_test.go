@@ -16,7 +16,8 @@ func nodeForLoads(freeBytes int64) *Scheduler {
 var heapOfObjects = LoadSize{DiskBytes: 64 << 20, MemoryBytes: 200 << 20}
 
 func tryAll(s *Scheduler, within time.Duration) (booked []*Booking) {
-	for b, ok := s.TryLoad(heapOfObjects, within); ok; b, ok = s.TryLoad(heapOfObjects, within) {
+	limits := LoadLimits{Within: within, Saves: time.Hour}
+	for b, ok := s.TryLoad("a", heapOfObjects, limits); ok; b, ok = s.TryLoad("a", heapOfObjects, limits) {
 		booked = append(booked, b)
 	}
 	return booked
@@ -40,6 +41,26 @@ func TestLoadsAreBookedAsFarAsTheBacklogAndTheirLatenessAllow(t *testing.T) {
 		require.Empty(t, tryAll(s, within), "the last one was late")
 		time.Sleep(time.Minute)
 		require.Len(t, tryAll(s, within), 2)
+	})
+}
+
+func TestALoadMustSaveMoreThanItTakesFromAllWakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := nodeForLoads(4 << 30)
+		isWorth := func(saves time.Duration) bool {
+			b, ok := s.TryLoad("a", heapOfObjects, LoadLimits{Within: time.Hour, Saves: saves})
+			b.End()
+			return ok
+		}
+		require.NoError(t, s.AdmitWake(t.Context(), "a"))
+		require.False(t, isWorth(20*time.Millisecond))
+		require.True(t, isWorth(45*time.Millisecond))
+		require.NoError(t, s.AdmitWake(t.Context(), "b"))
+		require.False(t, isWorth(45*time.Millisecond))
+		answered, err := s.AdmitRequest(t.Context(), "b")
+		require.NoError(t, err)
+		answered()
+		require.True(t, isWorth(45*time.Millisecond))
 	})
 }
 
