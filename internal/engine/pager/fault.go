@@ -27,7 +27,9 @@ func (s *space) fault(address uint64, scratch []byte) error {
 	}
 	p, page, began := s.pager, address/pageSize, time.Now()
 	at := s.resolve(page)
+	expWindow := -1 // EXP
 	answer := func(count *atomic.Int64, content []byte) error {
+		defer p.expNote(at, began, time.Now(), expWindow) // EXP
 		p.noteArrival(count, at, began, len(content)/pageSize)
 		defer p.timeFault(began)
 		return s.answer(page, at, content)
@@ -40,6 +42,9 @@ func (s *space) fault(address uint64, scratch []byte) error {
 		return answer(&p.heldFaults, content)
 	}
 	w, joined := s.advise(at, e, waiter{s, page, began})
+	if expWindow = 0; w != nil { // EXP
+		expWindow = w.Size() // EXP
+	} // EXP
 	if joined {
 		p.noteArrival(&p.heldFaults, at, began, int(e.Count))
 		return nil

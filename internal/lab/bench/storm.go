@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -215,6 +216,9 @@ func (r *run) storm(ctx context.Context) error {
 	stacks, err := r.crowd(ctx)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("SETUP") != "" {
+		return each(ctx, stacks, 8, func(ctx context.Context, s *stack) error { return r.putToSleep(ctx, s, r.Idle) })
 	}
 	return r.storms(ctx, stacks, "storm")
 }
