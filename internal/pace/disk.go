@@ -165,6 +165,9 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 	defer func() { l.queued.Store(len(l.waiting) > 0) }()
 	for i := 0; i < len(l.waiting); {
 		r := l.waiting[i]
+		if expShallow && r.class >= Likely && now.Before(d.quietFrom(r.stack)) {
+			allowance = 1200 << 10
+		}
 		if len(l.running) > 0 && l.inFlightCost.Load()+int64(r.cost()) > allowance {
 			return
 		}

@@ -34,6 +34,6 @@ func (p *Pager) askForQuote() {
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		coresToSpare: runtime.NumCPU() >= pollCores && prices.Pressure < pollPressure && node.Alone(stack), at: time.Now(),
+		coresToSpare: runtime.NumCPU() >= pollCores && prices.Pressure < pollPressure && (expPoll || node.Alone(stack)), at: time.Now(),
 	})
 }

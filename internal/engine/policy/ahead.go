@@ -110,7 +110,7 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 		f.faults, f.lost, f.ranges, f.recent = 0, 0, map[area]tally{}, [recentFaults]Range{}
 	}
 	f.faults, f.last = f.faults+1, at
-	packed := f.Layers != nil && f.Layers.IsPacked(position)
+	packed := !expNoSk && f.Layers != nil && f.Layers.IsPacked(position)
 	toCome, densities := min(max(float64(f.faults)/routineFaults, 1), horizon), f.count(position, packed)
 	coming, spent := packed && f.isBought(position), 0.0
 	if packed && !coming && p.roomForAll && f.advised < Now {
@@ -122,6 +122,9 @@ func (f *Forecast) Fault(at time.Duration, position, lacking int, p Prices) (a A
 		if r.Size() > 0 && r.Start-scanGap <= position && position < r.End+scanGap {
 			size, scans = max(size, min(4*r.Size(), image.WindowPages)), true
 		}
+	}
+	if expRaw && !packed {
+		toCome = 1
 	}
 	for i, window := range windowSizes {
 		if !coming && toCome*slices.Max(densities[i:])*p.fault >= p.page+p.install {

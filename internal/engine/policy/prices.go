@@ -50,6 +50,9 @@ func PricesAt(node pace.Prices, waiting int, roomForAll bool) Prices {
 		pause: time.Duration(min(1/(1-node.Pressure), mostScarcity) * float64(BurstPause)),
 	}
 	p.streamed = p.page + p.install/max(streamCores*(1-node.Pressure), 1)
+	if expTrue {
+		p.streamed += max(p.page/largeReadGain, min(p.page, 1.6)) - p.page
+	}
 	if micros(node.Fault) > fullQueue*read {
 		p.free = freePages
 	}

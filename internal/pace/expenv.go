@@ -1,0 +1,5 @@
+package pace
+
+import "os"
+
+var expNoSk, expRaw, expPoll, expTrue, expShallow = os.Getenv("NOSK") != "", os.Getenv("RAW") != "", os.Getenv("POLL") != "", os.Getenv("TRUE") != "", os.Getenv("SHAL") != ""
