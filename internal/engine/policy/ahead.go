@@ -49,6 +49,9 @@ func Around(position, size int) Range {
 
 // windowAt is aligned in memory, as an allocator's chunks are.
 func windowAt(page uint64, position, size int) Range {
+	if expNoChunk {
+		return Around(position, size)
+	}
 	start := position - int(page%uint64(size))
 	return Range{max(start, 0), start + size}
 }
@@ -139,7 +142,7 @@ func (f *Forecast) Fault(at time.Duration, page uint64, position, lacking int, p
 			size = max(size, window)
 		}
 	}
-	if f.chunks.isWorthBringing(page) {
+	if !expNoChunk && f.chunks.isWorthBringing(page) {
 		size = image.WindowPages
 	}
 	if size > 0 {
