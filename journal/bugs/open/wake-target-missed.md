@@ -13,7 +13,7 @@ and 1,712 of 63 in `full-storm`, whose p90 was 512. Only `variety`'s tail is bet
 **Worse than `193cba1`,** [with random heaps of up to 128 MB](../../runs/what-whole-loads-cost.md): at p50 `lone` takes 1.7 times as long, for 2.5 times the CPU, `burst` 1.6 times, and `slow-disk` 2.1, as at p90.
 The likely cause is that a part is loaded whole even where its working set would serve. These three have not been run without whole loads; that comes first.
 
-**Cause.** In `full-storm` the slowest tenth spends 250 to 680 ms in the app's faults, and the worst tenth has 1,400 to 2,900 on the disk: the heaps are too large to load whole. [Loading their skeleton](../../design/skeleton.md) is untimed.
+**Cause.** In `full-storm` the slowest tenth spends 250 to 680 ms in the app's faults, and the worst tenth has 1,400 to 2,900 on the disk: the heaps are too large to load whole. [Loading their skeleton](../../design/skeleton.md) has since taken a fifth off such chains. A full collection of 2 GB still takes 1.6 s, and 0.7 at the disk's speed.
 In `mixed-storm` it spends about half in the app's and the servers' faults, and a third in the rebuild and its pages. In `variety` no one step leads. [storm-roofline](../../design/storm-roofline.md) has the floors.
 
 **Test.** `load/storm_misses_target.py` in `test/known`, expected to fail. It is a small storm on two cores; `tidelab bench` has the real ones.
