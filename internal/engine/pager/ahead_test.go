@@ -133,13 +133,10 @@ func TestFaultsOnPagesThatPackBringThoseAndLeaveTheData(t *testing.T) {
 	s := bootHeap(t)
 	s.do("thin", 0, skeleton)
 	s.cycleOffTheClock()
-	for i := range 48 { // one in each of 48 windows, so windows alone would bring no more than 3,072 pages
-		s.do("scan", i*37%64*64, 1)
+	for i := range 128 { // in a quarter of each MB, so windows alone would bring half at most
+		s.do("scan", i%16*256+i/16*8, 1)
 	}
-	for i := range 16 {
-		s.do("scan", i*37%64*64+32, 1)
-	}
-	require.Eventually(t, func() bool { return s.Pager.PendingPages() <= heapPages-skeleton*7/8 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() <= heapPages-skeleton*5/8 }, time.Minute, time.Millisecond)
 	require.Greater(t, s.Pager.PendingPages(), heapPages*2/3)
 	s.do("scan", 0, heapPages)
 }
