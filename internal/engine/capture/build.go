@@ -73,6 +73,7 @@ type programInput struct {
 	watches       []pager.Watch // by the pager's index
 	bequest       bequest
 	copies        openCopies
+	keeping       Keeping
 	absence       absence
 	hardLimits    [limitCount]uint64
 }
@@ -197,7 +198,7 @@ func (b *program) checkFiles(initPID int) error {
 	for i, file := range b.tree.Files {
 		var stat unix.Stat_t
 		copy(bytesOf(&stat), b.Data(b.fileStats[i], len(bytesOf(&stat))))
-		if !file.OnVolume && b.copies[i] == nil && !file.isSameAs(&stat, initPID) {
+		if !file.OnVolume && b.copies[i] == nil && !b.keeping.needsNoReading(file, &stat) && !file.isSameAs(&stat, initPID) {
 			return unusable("%s has changed since it was saved", file.Path)
 		}
 	}

@@ -45,6 +45,15 @@ func (k Keeping) digestOfSystemFile(ctx context.Context) fdstate.Digester {
 	}
 }
 
+// isLargeReleaseFile reports whether a wake may know a file by its size and time, where those are unchanged.
+func (k Keeping) isLargeReleaseFile(path string, sizeBytes int64) bool {
+	return k.Store != nil && !k.covers(path) && sizeBytes > fdstate.MaxSmallBytes
+}
+
+func (k Keeping) needsNoReading(f mappedFile, opened *unix.Stat_t) bool {
+	return k.isLargeReleaseFile(f.Path, f.SizeBytes) && opened.Size == f.SizeBytes && opened.Mtim.Nano() == f.ModifiedNs
+}
+
 // isSameAs reports whether the file that a rebuild has opened, under the stub with that pid, is the one that was saved.
 func (f mappedFile) isSameAs(opened *unix.Stat_t, initPID int) bool {
 	return f.installed().Matches(opened, func() (none kept.Digest) {

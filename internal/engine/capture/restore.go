@@ -246,7 +246,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	}
 	saved.Descriptors.SavedNanos -= opts.Overslept.Nanoseconds()
 	r.usher.absence = newAbsence(saved, opts.HideSleep)
-	in := programInput{tree: saved, absence: r.usher.absence, uid: opts.UID, vdso: r.init.VDSO(), copies: copies, workspaceAt: chooseWorkspaceBase()}
+	in := programInput{tree: saved, absence: r.usher.absence, uid: opts.UID, vdso: r.init.VDSO(), copies: copies, keeping: opts.Keeping, workspaceAt: chooseWorkspaceBase()}
 	if err := copies.open(opts.Keeping, saved); err != nil {
 		return nil, err
 	}
@@ -255,7 +255,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 	}
 	in.descriptors, err = fdstate.Open(saved.Descriptors, fdstate.OpenOptions{
 		InitPID: r.init.PID(), UID: opts.UID, Supply: opts.External, Paged: r.pager.OpenedObject, Scratch: [2]int{0, 1}, Floor: inheritedFDs,
-		Uncounted: in.absence.uncounted,
+		Uncounted: in.absence.uncounted, KnownByStamp: opts.Keeping.isLargeReleaseFile,
 	})
 	if err != nil {
 		return nil, err

@@ -98,12 +98,14 @@ func busyWithThreadFile(path string) error {
 	return busy(path + ", which belongs to a thread, is open")
 }
 
+// MaxSmallBytes is the largest file that is always read for its digest.
+const MaxSmallBytes = 256 << 20
+
 // stamp notes which version of a read-only file is open. A thaw waits for this, so a large one is left to digestLarge.
 func (d *description) stamp(link string, st *unix.Stat_t, digestLarge Digester) (err error) {
-	const maxSmallBytes = 256 << 20
 	d.Stamp = stampOf(st)
 	var digest kept.Digest
-	if st.Size <= maxSmallBytes {
+	if st.Size <= MaxSmallBytes {
 		digest = kept.DigestOf(link, st)
 	} else if digest, err = digestLarge(string(d.Path), link, st); err != nil {
 		return err
@@ -116,6 +118,16 @@ func (d *description) stamp(link string, st *unix.Stat_t, digestLarge Digester) 
 
 func stampOf(st *unix.Stat_t) *stamp {
 	return &stamp{SizeBytes: st.Size, ModifiedNanos: st.Mtim.Nano()}
+}
+
+func (o OpenOptions) checkFile(d *description) error {
+	if o.KnownByStamp != nil && o.KnownByStamp(string(d.Path), d.Stamp.SizeBytes) {
+		undigested := *d
+		if undigested.Digest = nil; checkStamp(o.InitPID, &undigested) == nil {
+			return nil
+		}
+	}
+	return checkStamp(o.InitPID, d)
 }
 
 // checkStamp fails if a read-only file is not the one that was open at capture.

@@ -22,6 +22,8 @@ type OpenOptions struct {
 	Floor   int
 	// Uncounted is the part of the sleep that the monotonic clock skips.
 	Uncounted time.Duration
+	// KnownByStamp, if not nil, names the files that need not be read if their size and time are unchanged.
+	KnownByStamp func(path string, sizeBytes int64) bool
 }
 
 // Plan holds the calls that rebuild a State. All run with the tenant's effective
@@ -66,7 +68,7 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 	}
 	for i := range state.Descriptions {
 		if d := &state.Descriptions[i]; d.Stamp != nil {
-			if err := checkStamp(options.InitPID, d); err != nil {
+			if err := options.checkFile(d); err != nil {
 				return nil, err
 			}
 		}
