@@ -10,7 +10,6 @@ import (
 	"tidewell/internal/damage"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/store/volume/cow"
-	"tidewell/internal/wait"
 )
 
 const (
@@ -26,6 +25,8 @@ type checkpoint struct {
 	Space   cow.Space       `cbor:"2,keyasint"`
 	Hints   map[string]hint `cbor:"3,keyasint,omitempty"`
 	History history         `cbor:"4,keyasint,omitzero"`
+	// Borrowed has the slots of each loan.
+	Borrowed [][]byte `cbor:"80,keyasint,omitempty"`
 }
 
 func blocksPath(dir string, generation uint64) string {
@@ -46,37 +47,57 @@ func loadCheckpoint(dir string) (c checkpoint, _ error) {
 }
 
 // loadState opens the state of dir's checkpoint, or an empty one.
-func loadState(dir string, reads *wait.Calls) (*state, error) {
+func loadState(dir string, opts Options) (*state, error) {
 	c, err := loadCheckpoint(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return newState(nil, summary{}), nil
 	} else if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(blocksPath(dir, c.Summary.Generation), os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) || statefile.IsDiskFault(err) {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	} else if err != nil {
-		return nil, err
-	}
-	st := newState(cow.NewFile(file, c.Space, reads), c.Summary)
-	st.hints, st.history = c.Hints, c.History
-	return st, nil
-}
-
-// createState makes an empty state that no checkpoint names yet.
-func createState(dir string, generation uint64, reads *wait.Calls) (*state, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(blocksPath(dir, generation), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := openBlocks(blocksPath(dir, c.Summary.Generation))
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(statefile.SyncDir(dir), statefile.SyncDir(filepath.Dir(dir))); err != nil {
-		return nil, errors.Join(err, file.Close())
+	st := newState(opts.newFile(file, c.Space), c.Summary)
+	st.hints, st.history = c.Hints, c.History
+	lent, err := readLent(dir, st.Generation)
+	if err := errors.Join(err, st.borrow(dir, c.Borrowed)); err != nil {
+		return nil, errors.Join(err, st.file.Close())
 	}
-	return newState(cow.NewFile(file, cow.Space{}, reads), summary{Generation: generation}), nil
+	st.file.SetLent(lent...)
+	return st, nil
+}
+
+func openBlocks(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) || statefile.IsDiskFault(err) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return file, err
+}
+
+func (o Options) newFile(file *os.File, space cow.Space) *cow.File {
+	blocks := cow.NewFile(file, space, o.Reads)
+	if o.Stock != nil {
+		blocks.Catalog = o.Stock.find
+	}
+	return blocks
+}
+
+// createState makes an empty state that no checkpoint names yet.
+func createState(dir string, generation uint64, opts Options) (*state, error) {
+	if err := errors.Join(os.MkdirAll(dir, 0o700), removeGeneration(dir, generation)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(blocksPath(dir, generation), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	st := newState(opts.newFile(file, cow.Space{}), summary{Generation: generation})
+	if err := errors.Join(st.borrow(dir, opts.Stock.lend(dir, generation)), statefile.SyncDir(dir), statefile.SyncDir(filepath.Dir(dir))); err != nil {
+		return nil, errors.Join(err, st.file.Close())
+	}
+	return st, nil
 }
 
 // freeze flushes s and returns the checkpoint to write, and what to call after that.
@@ -88,7 +109,7 @@ func (s *state) freeze() (c checkpoint, durable func(), err error) {
 		s.unload()
 	}
 	c.Space, durable = s.file.Freeze()
-	c.Hints, c.History = s.hints, s.history
+	c.Hints, c.History, c.Borrowed = s.hints, s.history, s.borrowed
 	return c, durable, nil
 }
 
@@ -124,7 +145,7 @@ func (s *Store) checkpointBy(write func(checkpoint, *cow.File) error) error {
 	var c checkpoint
 	var file *cow.File
 	var durable func()
-	if err := s.sweep(); err != nil {
+	if err := errors.Join(s.sweep(), s.settleLoans()); err != nil {
 		return fmt.Errorf("checkpoint volume: %w", err)
 	}
 	err := s.change(func(st *state) (err error) {

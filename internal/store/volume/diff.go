@@ -147,7 +147,7 @@ func (s *Store) abandon(cause error) {
 		return
 	}
 	s.state.file.RevokePins()
-	if saved, err := loadState(s.dir, nil); err == nil && saved.file != nil {
+	if saved, err := loadState(s.dir, Options{}); err == nil && saved.file != nil {
 		saved.file.Trim()
 		_ = saved.file.Close()
 	}

@@ -15,6 +15,8 @@
 //	            folder's listing, each file's content, and the trees that find them
 //	checkpoint  a statefile with the log index, N, the inode table's root, the slots in use, and the points
 //
+// It may also read blocks that another on the same disk has lent it: see loan.go.
+//
 // Every pointer carries the checksum of its block. After a crash a Store is
 // exactly its last checkpoint, so replaying the log from there is always right.
 //

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 )
 
 func readFrame(r io.Reader) ([]byte, error) {
@@ -106,7 +105,7 @@ func (s *Store) restore(r io.Reader) error {
 		return broken
 	}
 	// Two names take turns, so an interrupted restore leaves at most one stray file.
-	next, err := createState(s.dir, old.Generation^1, s.opts.Reads)
+	next, err := createState(s.dir, old.Generation^1, s.opts)
 	if err != nil {
 		return err
 	}
@@ -116,7 +115,7 @@ func (s *Store) restore(r io.Reader) error {
 		c, durable, err = next.freeze()
 	}
 	if err != nil {
-		return errors.Join(err, next.file.Close(), os.Remove(blocksPath(s.dir, next.Generation)))
+		return errors.Join(err, next.file.Close(), removeGeneration(s.dir, next.Generation))
 	}
 	err = c.write(s.dir, next.file)
 	durable()
@@ -131,6 +130,6 @@ func (s *Store) restore(r io.Reader) error {
 	if err != nil {
 		return err // either checkpoint may be on the disk, so both block files stay
 	}
-	_ = os.Remove(blocksPath(s.dir, old.Generation)) // an empty store has none
+	_ = removeGeneration(s.dir, old.Generation) // or else at the next restore
 	return nil
 }

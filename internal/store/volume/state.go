@@ -30,14 +30,15 @@ type summary struct {
 // state is a volume's inodes over one block file. It is not safe for concurrent use.
 type state struct {
 	summary
-	file    *cow.File // nil while the volume has never been written
-	table   *cow.Tree
-	records map[uint64][]byte // loaded blocks of the table
-	births  birthTable
-	inodes  map[uint64]*inode
-	changed map[uint64]*inode // since the last flush
-	hints   map[string]hint
-	history history
+	file     *cow.File // nil while the volume has never been written
+	table    *cow.Tree
+	records  map[uint64][]byte // loaded blocks of the table
+	births   birthTable
+	inodes   map[uint64]*inode
+	changed  map[uint64]*inode // since the last flush
+	hints    map[string]hint
+	borrowed [][]byte // as in the checkpoint
+	history  history
 }
 
 func newState(file *cow.File, from summary) *state {

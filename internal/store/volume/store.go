@@ -27,6 +27,8 @@ type Options struct {
 	OnDamage func(error)
 	// Reads times the reads of the disk.
 	Reads *wait.Calls
+	// Stock, if set, is on the same disk.
+	Stock *Stock
 }
 
 // Store is one replica of a volume.
@@ -51,7 +53,7 @@ type Store struct {
 func Open(dir string, opts Options) (*Store, error) {
 	var st *state
 	var err error
-	opts.Reads.Time(func() { st, err = loadState(dir, opts.Reads) })
+	opts.Reads.Time(func() { st, err = loadState(dir, opts) })
 	if err != nil {
 		return nil, fmt.Errorf("open volume %s: %w", dir, err)
 	}
@@ -101,7 +103,7 @@ func (s *Store) advance(index uint64, fn func(*state) error) error {
 			return nil
 		}
 		if st.file == nil {
-			if st, err = createState(s.dir, 0, s.opts.Reads); err != nil {
+			if st, err = createState(s.dir, 0, s.opts); err != nil {
 				return err
 			}
 			s.state = st

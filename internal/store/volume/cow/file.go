@@ -66,6 +66,8 @@ type Space struct {
 type File struct {
 	// Now dates the blocks that are written. It may wrap around.
 	Now uint32
+	// Catalog, if set, finds borrowed blocks that need not be written again.
+	Catalog Catalog
 
 	file  *os.File
 	reads *wait.Calls
@@ -78,6 +80,9 @@ type File struct {
 	lowestFree  uint64 // no slot below it is free
 	retiring    int64  // how many slots the next checkpoint will free
 	pins        []*Pin
+
+	loans          []Loan
+	borrowed, lent bitmap // both are used; no other set has a borrowed slot
 
 	queued     []byte // blocks for consecutive slots, not yet written
 	queuedSlot uint64
@@ -96,7 +101,12 @@ func NewFile(file *os.File, space Space, reads *wait.Calls) *File {
 }
 
 // Close closes the file.
-func (f *File) Close() error { return f.file.Close() }
+func (f *File) Close() error {
+	for _, loan := range f.loans {
+		_ = loan.File.Close()
+	}
+	return f.file.Close()
+}
 
 // Read fills dst with the blocks that pointers name, in as few reads as their
 // slots allow, and returns the positions of those that are damaged. Without the
@@ -112,14 +122,15 @@ func (f *File) read(pointers []Pointer, dst []byte, touch func(first uint64, cou
 			clear(dst[start*BlockBytes : end*BlockBytes])
 			continue
 		}
-		for end < len(pointers) && pointers[end].Slot == pointers[end-1].Slot+1 {
+		slot := pointers[start].Slot
+		holder := f.holder(slot)
+		for end < len(pointers) && pointers[end].Slot == pointers[end-1].Slot+1 && f.holder(pointers[end].Slot) == holder {
 			end++
 		}
-		slot := pointers[start].Slot
 		touch(slot, end-start)
 		f.reads.Time(func() {
 			failpoint.Hit("volume.read")
-			_, err = f.file.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
+			_, err = holder.ReadAt(dst[start*BlockBytes:end*BlockBytes], int64(slot)*BlockBytes)
 		})
 		if err != nil && !errors.Is(err, io.EOF) && !statefile.IsDiskFault(err) {
 			return nil, fmt.Errorf("read blocks: %w", err)
@@ -144,7 +155,7 @@ func (f *File) ReadOne(p Pointer, dst []byte) error {
 
 // Mend writes a good copy over a damaged block, whose slot must still be p's.
 func (f *File) Mend(p Pointer, block []byte) error {
-	if _, err := f.file.WriteAt(block, int64(p.Slot)*BlockBytes); statefile.IsDiskFault(err) {
+	if _, err := f.holder(p.Slot).WriteAt(block, int64(p.Slot)*BlockBytes); statefile.IsDiskFault(err) {
 		return fmt.Errorf("mend block: %w: %w", ErrCorrupt, err)
 	} else if err != nil {
 		return fmt.Errorf("mend block: %w", err)
@@ -157,6 +168,10 @@ func (f *File) replace(old Pointer, block []byte) (Pointer, error) {
 	if bytes.Equal(block, zeros[:len(block)]) {
 		f.release(old)
 		return Pointer{}, nil
+	}
+	if p, found := f.findBorrowed(block); found {
+		f.release(old)
+		return p, nil
 	}
 	slot := old.Slot
 	if !f.fresh.has(slot) {
@@ -183,7 +198,7 @@ func (f *File) replace(old Pointer, block []byte) (Pointer, error) {
 
 func (f *File) release(p Pointer) {
 	switch {
-	case p.Slot == 0:
+	case p.Slot == 0 || f.borrowed.has(p.Slot):
 		return
 	case f.fresh.has(p.Slot):
 		f.fresh.unset(p.Slot)

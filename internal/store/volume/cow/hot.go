@@ -2,6 +2,7 @@ package cow
 
 import (
 	"maps"
+	"os"
 	"slices"
 	"sync"
 
@@ -87,15 +88,26 @@ func (h *hotList) beginWake() []uint64 {
 // for the disk at every step.
 func (f *File) Warm() {
 	slots := f.hot.beginWake()
-	conn, err := f.file.SyscallConn()
+	go func() {
+		byHolder := map[*os.File][]uint64{}
+		for _, slot := range slots {
+			holder := f.holder(slot)
+			byHolder[holder] = append(byHolder[holder], slot)
+		}
+		for holder, slots := range byHolder {
+			readAhead(holder, slots)
+		}
+	}()
+}
+
+func readAhead(file *os.File, slots []uint64) {
+	conn, err := file.SyscallConn()
 	if err != nil {
 		return
 	}
-	go func() {
-		_ = conn.Control(func(fd uintptr) {
-			eachRun(slots, warmGapSlots, func(first, count uint64) {
-				_ = unix.Fadvise(int(fd), int64(first)*BlockBytes, int64(count)*BlockBytes, unix.FADV_WILLNEED)
-			})
+	_ = conn.Control(func(fd uintptr) {
+		eachRun(slots, warmGapSlots, func(first, count uint64) {
+			_ = unix.Fadvise(int(fd), int64(first)*BlockBytes, int64(count)*BlockBytes, unix.FADV_WILLNEED)
 		})
-	}()
+	})
 }

@@ -1,6 +1,7 @@
 package cow
 
 import (
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -51,7 +52,7 @@ func (f *File) RetiringBytes() int64 { return f.retiring * BlockBytes }
 
 // reclaim frees the retired slots that nothing reaches.
 func (f *File) reclaim() {
-	unneeded := f.used.without(union(f.live, f.saved, f.kept))
+	unneeded := f.used.without(union(f.live, f.saved, f.kept, f.borrowed, f.lent))
 	pinnedBytes := unneeded.sizeBytes()
 	for _, pin := range f.pins {
 		unneeded = unneeded.without(pin.slots)
@@ -91,14 +92,17 @@ func (f *File) Trim() {
 func (f *File) giveBack(free []uint64) {
 	eachRun(free, 0, func(first, count uint64) {
 		if count >= minPunchSlots {
-			_ = unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
-				int64(first)*BlockBytes, int64(count)*BlockBytes)
+			punch(f.file, first, count)
 		}
 	})
 	end := int64(len(f.used.trimmed())) * 8 * BlockBytes
 	if info, err := f.file.Stat(); err == nil && info.Size() > end+minPunchSlots*BlockBytes {
 		_ = f.file.Truncate(end)
 	}
+}
+
+func punch(file *os.File, first, count uint64) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(first)*BlockBytes, int64(count)*BlockBytes)
 }
 
 // eachRun sorts slots and calls fn for each run of them, bridging gaps of up to maxGap.
