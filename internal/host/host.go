@@ -57,6 +57,8 @@ type Options struct {
 	BootFailed func(app.ID, app.Release)
 	// FetchFiles gets kept files that a stack's wake lacks from other nodes, until its context ends. It may be nil.
 	FetchFiles func(context.Context, app.ID, []kept.File)
+	// OnPrepared is told of EmptyDatabase's folder before any stack copies it. It may be nil.
+	OnPrepared func(dir string)
 	// VolumeSizes returns those of the volumes that have a replica on this node. It may be nil.
 	VolumeSizes func() []int64
 	// EagerRestore loads whole images before a part runs, for comparison.

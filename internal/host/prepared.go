@@ -22,18 +22,29 @@ type prepared struct {
 
 // offerPrepared shows the prepared database to a first boot. Without it, that boot runs initdb.
 func (p *process) offerPrepared(ctx context.Context) error {
-	h := p.in.host
-	dir := filepath.Join(h.opts.Dir, "prepared")
-	h.prepared.mu.Lock()
-	defer h.prepared.mu.Unlock()
-	if !h.prepared.ready {
-		if err := h.prepare(ctx, dir); err != nil {
-			h.opts.Logger.Warn("cannot prepare an empty database", "error", errors.Join(err, os.RemoveAll(dir)))
-			return nil
-		}
-		h.prepared.ready = true
+	dir, ok := p.in.host.EmptyDatabase(ctx)
+	if !ok {
+		return nil
 	}
 	return p.cell.Attach(dir, sandbox.AppDir, false)
+}
+
+// EmptyDatabase returns the folder of the prepared database, which it may have to make. It logs a failure.
+func (h *Host) EmptyDatabase(ctx context.Context) (dir string, ok bool) {
+	dir = filepath.Join(h.opts.Dir, "prepared")
+	h.prepared.mu.Lock()
+	defer h.prepared.mu.Unlock()
+	if h.prepared.ready || ctx.Err() != nil {
+		return dir, h.prepared.ready
+	}
+	if err := h.prepare(ctx, dir); err != nil {
+		h.opts.Logger.Warn("cannot prepare an empty database", "error", errors.Join(err, os.RemoveAll(dir)))
+		return "", false
+	}
+	if h.prepared.ready = true; h.opts.OnPrepared != nil {
+		h.opts.OnPrepared(dir)
+	}
+	return dir, true
 }
 
 func (h *Host) prepare(ctx context.Context, dir string) error {

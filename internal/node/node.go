@@ -92,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.host.Close()
+	defer n.keepStock()()
 	if n.cluster, err = cluster.Start(ctx, n.clusterConfig(key)); err != nil {
 		return ignoreStop(ctx, err)
 	}
@@ -129,7 +130,7 @@ func (n *node) hostOptions() host.Options {
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
-		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
+		SharedDirs: c.Share, AllowedRanges: c.AllowRange, OnPrepared: n.restock,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
 }

@@ -181,7 +181,9 @@ func Evict(paths []string) (stayed uint64, err error) {
 			}
 		}
 		err := errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), count())
-		stayed += cached.Cache
+		if !strings.HasPrefix(filepath.Base(file.Name()), "borrowed.") { // other stacks read those
+			stayed += cached.Cache
+		}
 		return err
 	})
 	if err != nil {

@@ -57,12 +57,17 @@ func (m *Machine) Volume(part app.Part) (*volume.Store, error) {
 	if store := m.volumes[part]; store != nil {
 		return store, nil
 	}
+	var stock *volume.Stock
+	if part == app.DB {
+		stock = m.set.Stock
+	}
 	store, err := volume.Open(filepath.Join(m.dir, string(part)), volume.Options{
 		FetchBlock: func(ctx context.Context, block volume.BlockID) ([]byte, error) {
 			return m.set.hooks().FetchBlock(ctx, m.id, part, block)
 		},
 		OnDamage: func(err error) { m.set.hooks().Damaged(m.id, err) },
 		Reads:    &m.reads,
+		Stock:    stock,
 	})
 	if state := m.State(); err == nil && store.Index() < *state.written(part) {
 		err = errors.Join(fmt.Errorf("%w: it lacks writes after %d", volume.ErrCorrupt, store.Index()), store.Close())

@@ -29,6 +29,8 @@ type Hooks interface {
 type Set struct {
 	// LevelOf returns the level that a node has announced. Set it before the first claim; without it, all nodes are current.
 	LevelOf func(peer.ID) format.Level
+	// Stock, if set before the first Open, has the blocks of an empty database.
+	Stock *volume.Stock
 
 	attached atomic.Pointer[Hooks]
 	loaded   sync.Map // folder to *Machine
