@@ -34,6 +34,7 @@ const (
 	BeforeRestore Cause = "before restore"
 	BeforeRewind  Cause = "before rewind"
 	AfterRewind   Cause = "after rewind"
+	AtFork        Cause = "fork"
 )
 
 // IsRoutine reports whether nobody has asked for such a point, or for what led to it.

@@ -67,6 +67,11 @@ type Release struct {
 	// HealthPath must pass before a boot gets requests. The platform answers it while the app sleeps.
 	HealthPath string     `cbor:"12,keyasint,omitempty" json:"health_path,omitempty"`
 	Schedules  []Schedule `cbor:"13,keyasint,omitempty" json:"schedules,omitempty"`
+
+	// These are set by WithOff.
+	Off          []Activity `cbor:"130,keyasint,omitempty" json:"off,omitempty" level:"5"`
+	OffWorkers   []Worker   `cbor:"131,keyasint,omitempty" json:"off_workers,omitempty" level:"5"`
+	OffSchedules []Schedule `cbor:"132,keyasint,omitempty" json:"off_schedules,omitempty" level:"5"`
 }
 
 // PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand

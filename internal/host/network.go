@@ -57,7 +57,7 @@ func (in *Instance) openNetwork() (*network, error) {
 		return nil, fmt.Errorf("open links: %w", err)
 	}
 	outbound := in.host.outbound
-	outbound.Gate, outbound.Logf, outbound.Unread = in.spec.Gate, in.log.Printf, box.Unread
+	outbound.Gate, outbound.Logf, outbound.Unread = in.gate, in.log.Printf, box.Unread
 	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
 	n := &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}
 	for name := range serverPorts {

@@ -36,12 +36,13 @@ type program struct {
 	pool      string      // see sandbox.Tenant
 	version   int
 	durable   bool // of a cache
+	offline   bool // its release has outbound traffic off
 	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
 	yieldsFiles bool
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
-	p := program{Service: s, source: source, volume: app.Web, version: release.Version, folders: foldersOf(release, bundleDir, s.Dir)}
+	p := program{Service: s, source: source, volume: app.Web, version: release.Version, offline: isOffline(release), folders: foldersOf(release, bundleDir, s.Dir)}
 	if release.OwnRoot {
 		p.imageRoot, p.seedsTmp = bundleDir, release.SeedsTmp
 	} else {

@@ -87,7 +87,8 @@ func (n *node) serve(d *doors, token string) {
 	for _, pattern := range dashboard.Patterns {
 		calls.HandleOpen(pattern, dashboard.Handler())
 	}
-	d.calls = calls
+	d.calls, n.calls = calls, calls
+	close(n.serving)
 	server := calls.Server()
 	if n.config.APITLS {
 		server.TLSConfig = d.certs.TLSConfig()

@@ -47,6 +47,8 @@ type node struct {
 	files     *standby.Files
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
+	calls     *api.API
+	serving   chan struct{} // closed once calls is set
 }
 
 // Run runs a node until ctx ends, and then hands its stacks over.
@@ -58,7 +60,8 @@ func Run(ctx context.Context, config Config) error {
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	n := &node{
-		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
+		config: config, ctx: running, wired: make(chan struct{}), serving: make(chan struct{}),
+		pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)

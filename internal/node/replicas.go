@@ -41,6 +41,7 @@ type replicaHooks struct {
 func (h replicaHooks) Released(id app.ID, release app.Release) {
 	h.node.schedules.Set(id, release)
 	go h.node.fetchBundle(id, release)
+	go h.node.watchExpiry(id)
 }
 
 // Alarmed implements ledger.Hooks.
@@ -53,8 +54,17 @@ func (n *node) replicaAdded(id app.ID) {
 		n.schedules.Set(id, release)
 		n.schedules.SetAlarm(id, state.WakeUnix)
 	}
+	if state.Origin.ExpiresUnix != 0 {
+		go n.watchExpiry(id)
+	}
 	for _, release := range state.AllReleases() {
 		n.fetchBundle(id, release)
+	}
+}
+
+func (n *node) watchExpiry(id app.ID) {
+	if wait.On(n.ctx, n.serving) == nil {
+		n.calls.WatchExpiry(id)
 	}
 }
 

@@ -22,8 +22,13 @@ func (v Visit) AcceptsRelease(release app.Release) error {
 
 // CommitRelease records the next release. After an error it may commit all the same: see Conclude.
 func (v Visit) CommitRelease(release app.Release) error {
+	return v.CommitFork(release, ledger.Origin{})
+}
+
+// CommitFork is CommitRelease for a stack that has borrowed its volumes, unless origin is zero.
+func (v Visit) CommitFork(release app.Release, origin ledger.Origin) error {
 	s := v.user.session
-	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindRelease, Release: release}); err != nil {
+	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindRelease, Release: release, Origin: origin}); err != nil {
 		return err
 	}
 	s.SetQuota(release.Limits.DiskBytes)

@@ -117,6 +117,8 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
+	peer.Handle(m.Peers, lendCall, m.serveLend)
+	peer.Handle(m.Peers, adoptedCall, m.serveAdopted)
 	m.background.Go(m.scrubForever)
 	m.background.Go(m.trimHistoriesForever)
 	return m

@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
 	"tidewell/internal/host"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/wait"
 )
@@ -24,6 +25,7 @@ type Status struct {
 	Level         format.Level
 	Replicas      []peer.ID
 	Release       app.Release // zero before the first deploy
+	Origin        ledger.Origin
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
 	// Failure says why State is app.Failing.
@@ -77,6 +79,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
+	status.Origin = state.Origin
 	m.describeVolumes(state.State, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]

@@ -25,6 +25,7 @@ const (
 	ToRenew   Purpose = "renewal"
 	ToDestroy Purpose = "destroy"
 	ToRewind  Purpose = "rewind"
+	ToFork    Purpose = "fork"
 
 	ToKeepHistory Purpose = "history"
 )

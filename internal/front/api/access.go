@@ -105,8 +105,12 @@ func (a *API) authorize(r *http.Request) (caller, error) {
 	case slices.Contains(grant.Apps, r.PathValue("name")), r.Pattern == uploadPattern && len(grant.Apps) > 0, r.Pattern == MetricsPattern && grant.Metrics:
 		return caller{limited: true, token: given, grant: grant}, nil
 	default:
-		return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; it is limited to the apps %v", grant.Name, grant.Apps)
+		return caller{}, beyondGrant(grant)
 	}
+}
+
+func beyondGrant(grant token.Grant) error {
+	return failure(http.StatusForbidden, "the token %s does not allow this; it is limited to the apps %v", grant.Name, grant.Apps)
 }
 
 func (a *API) grantOf(ctx context.Context, given string) (token.Grant, error) {

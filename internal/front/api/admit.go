@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 )
 
 const (
@@ -50,19 +51,28 @@ func (c *creations) admit(ctx context.Context, sharers int) (done func(), _ erro
 	return func() { c.machine.Release(weight) }, nil
 }
 
-// createInTurn is createIfNew behind the queue. All of that is safe to repeat, so it
-// asks the client to come back also when the directory is only slow.
-func (a *API) createInTurn(call *stackCall) error {
+func (a *API) createForDeploy(call *stackCall) error {
 	change, err := readChange(*call)
 	if err != nil || change.Code == nil {
 		return err
 	}
-	call.creates = true
 	call.unproven = !a.hasUploaded(callerOf(call.Request), change.Code.Bundle)
+	return a.createInTurn(call, func(ctx context.Context) ([]peer.ID, error) {
+		if change.Home != "" {
+			return a.Cluster.Placement.PickAt(ctx, change.Home)
+		}
+		return a.Cluster.Placement.Pick(ctx)
+	})
+}
+
+// createInTurn is createIfNew behind the queue. All of that is safe to repeat, so it
+// asks the client to come back also when the directory is only slow.
+func (a *API) createInTurn(call *stackCall, pick pickNodes) error {
+	call.creates = true
 	done, err := a.creations.admit(call.Context(), a.Cluster.Members.Sharers())
 	if err == nil {
 		defer done()
-		err = a.createIfNew(call, change)
+		err = a.createIfNew(call, pick)
 	}
 	if errors.Is(err, errBusy) || errors.Is(err, directory.ErrSlow) {
 		return failure(http.StatusTooManyRequests, "%v; nothing was deployed, so try again", err)

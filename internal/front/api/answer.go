@@ -25,6 +25,7 @@ import (
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/user/client"
 )
 
@@ -47,7 +48,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
 	case is(ledger.ErrNoPoint):
 		return failure(http.StatusNotFound, "%v; `tidewell history` lists them", err)
-	case is(epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):
+	case is(verb.ErrNameTaken, epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):
 		return failure(http.StatusConflict, "%v", err)
 	case is(epoch.ErrNoHistoryRoom):
 		return failure(http.StatusInsufficientStorage, "%v", err)

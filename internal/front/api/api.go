@@ -54,6 +54,7 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	// changing is read-locked by each deploy and restore that entered here.
 	changing sync.RWMutex
+	expiring sync.Map // the IDs that WatchExpiry watches
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -96,7 +97,7 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
-	a.handleAtHome(deployPattern, a.createInTurn, a.deploy)
+	a.handleAtHome(deployPattern, a.createForDeploy, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
 	a.handleAtHome("POST /v1/apps/{name}/backup/database", nil, a.dumpDatabase)
 	a.handleAtHome("POST /v1/apps/{name}/backup/data", nil, a.archiveData)
@@ -104,6 +105,8 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/points", nil, a.mark)
 	a.handleAtHome("GET /v1/apps/{name}/rewind", nil, a.previewRewind)
 	a.handleAtHome(rewindPattern, nil, a.rewind)
+	a.handleAtHome("POST /v1/apps/{name}/points/present", nil, a.markForFork)
+	a.handleAtHome("POST /v1/apps/{name}/origin", a.createFork, a.fork)
 	a.handleAtHome(restorePattern, nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 
@@ -111,6 +114,7 @@ func New(opts Options) *API {
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, clockCall, serveClock)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed

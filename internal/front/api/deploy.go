@@ -35,9 +35,12 @@ func readChange(call stackCall) (change client.Change, err error) {
 	return change, nil
 }
 
+// pickNodes returns those of a new app, with its home first.
+type pickNodes func(context.Context) ([]peer.ID, error)
+
 // createIfNew claims the name and makes the stack's log.
 // It finishes the work of a node that died between the two.
-func (a *API) createIfNew(call *stackCall, change client.Change) error {
+func (a *API) createIfNew(call *stackCall, pick pickNodes) error {
 	// A client that gives up must not leave a name with no log behind it.
 	ctx, cancel := outlastingClient(call.Context())
 	defer cancel()
@@ -48,11 +51,7 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 			return failure(http.StatusBadRequest, "%v", err)
 		}
 		entry = directory.App{ID: app.NewID(name)}
-		if change.Home != "" {
-			entry.Replicas, err = a.Cluster.Placement.PickAt(ctx, change.Home)
-		} else {
-			entry.Replicas, err = a.Cluster.Placement.Pick(ctx)
-		}
+		entry.Replicas, err = pick(ctx)
 		if entry.Tenure = by.grant.Tenures[name]; err == nil && !by.limited {
 			entry.Tenure, err = a.Cluster.Directory.NextTenure(ctx, name)
 		}
@@ -155,6 +154,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		}
 		change.Note = fmt.Sprintf("rollback to v%d", base.Version)
 		base.History = current.History // or going back could drop the way forward
+		base = base.WithOff(current.Off...)
 		if change.KeepEnv {
 			base.Env, base.EnvFromFile = current.Env, current.EnvFromFile
 		}

@@ -13,18 +13,22 @@ import (
 	"tidewell/internal/stack/verb"
 )
 
-// destroy deletes the data before it frees the name, so that a failure leaves an
-// app that the user can still see and destroy again.
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
-	if err := verb.Destroy(call.Context(), a.Stacks, call.id); err != nil {
+	return Answer(w, struct{}{}, a.destroyApp(call.Context(), call.id))
+}
+
+// destroyApp deletes the data before it frees the name, so that a failure leaves an
+// app that the user can still see and destroy again.
+func (a *API) destroyApp(ctx context.Context, id app.ID) error {
+	if err := verb.Destroy(ctx, a.Stacks, id); err != nil {
 		return err
 	}
-	ctx, cancel := outlastingClient(call.Context())
+	ctx, cancel := outlastingClient(ctx)
 	defer cancel()
-	if err := a.giveUpNames(ctx, call.id); err != nil {
-		return failure(http.StatusServiceUnavailable, "the app's data is deleted, but not its name: %v; finish with `tidewell destroy --lost %s`", err, call.id.Name())
+	if err := a.giveUpNames(ctx, id); err != nil {
+		return failure(http.StatusServiceUnavailable, "the app's data is deleted, but not its name: %v; finish with `tidewell destroy --lost %s`", err, id.Name())
 	}
-	return Answer(w, struct{}{}, nil)
+	return nil
 }
 
 // abandon destroys an app that has no quorum to do it. Replicas that are away are deleted when they return.

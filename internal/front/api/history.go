@@ -83,7 +83,7 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 		}
 		end := client.End{Version: done.Release.Version, URL: a.url(call), Undo: done.Undo}
 		if done.Release.Static == "" {
-			err = verb.Boot(call.Context(), a.Stacks, call.id)
+			err = verb.Boot(call.Context(), a.Stacks, call.id, stack.ToRewind)
 		}
 		if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
 			end.BootFailure = explain(err).Message

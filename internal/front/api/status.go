@@ -19,6 +19,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch, Level: int(found.Level),
 		Unconfirmed: found.Unconfirmed, Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
+		Origin: describeOrigin(found.Origin), Off: found.Release.Off,
 	}
 	for part, detail := range found.Parts {
 		status.Parts[part] = detail.State

@@ -36,19 +36,36 @@ func (g *Gateway) answerQueries() {
 		query := bytes.Clone(buffer[:n])
 		g.workers.Go(func() {
 			defer func() { <-g.queries }()
-			if g.opts.Gate(g.ctx) != nil {
+			respond := g.resolve
+			if err := g.opts.Gate(g.ctx); errors.Is(err, ErrOff) {
+				g.opts.Logf("a name was not looked up: %v", err)
+				respond = refuse
+			} else if err != nil {
 				return
 			}
-			if answer := g.resolve(query); answer != nil {
+			if answer := respond(query); answer != nil {
 				_, _ = g.resolver.WriteToUDPAddrPort(answer, from)
 			}
 		})
 	}
 }
 
+const codeAt, serverFailure, notImplemented, refused = 3, 2, 4, 5
+
+// ErrOff, from the gate, has a query refused at once, where it would time out.
+var ErrOff = errors.New("outbound traffic is off")
+
+func refuse(query []byte) []byte {
+	const isAnswer = 0x80
+	if len(query) <= codeAt {
+		return nil
+	}
+	query[codeAt-1], query[codeAt] = query[codeAt-1]|isAnswer, refused
+	return query
+}
+
 // resolve goes on to the next server where the C library would, since the app knows only of this one.
 func (g *Gateway) resolve(query []byte) (last []byte) {
-	const codeAt, serverFailure, notImplemented, refused = 3, 2, 4, 5
 	for _, server := range g.nameServers() {
 		answer, err := g.ask(server, query)
 		if err != nil {

@@ -113,6 +113,11 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 			m.holdsDeleted.Store(true)
 		}
 	}
+	if verdict == Accepted && record.Origin.Parent != "" {
+		if err := m.adoptOffers(index, &next); err != nil {
+			return nil, err
+		}
+	}
 	if verdict == Accepted && (record.History != nil || record.Rewinds()) {
 		if err := m.followHistory(index, record, &next); err != nil {
 			return nil, err
@@ -159,6 +164,7 @@ func (m *Machine) Checkpoint() error {
 			return volumeError("checkpoint", part, err)
 		}
 	}
+	m.dropOffers(state)
 	return writeState(m.dir, stateFile, state)
 }
 

@@ -69,6 +69,8 @@ type Record struct {
 	History *Edit `cbor:"70,keyasint,omitempty" level:"5"`
 	// Rewind makes a seal one, and Release is then the next.
 	Rewind Rewind `cbor:"71,keyasint,omitzero" level:"5"`
+	// Origin makes a first release that of a fork.
+	Origin Origin `cbor:"80,keyasint,omitzero" level:"5"`
 }
 
 // Rewind takes the volumes back to a point, and leaves the cache's file stale.

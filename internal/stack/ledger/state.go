@@ -54,6 +54,7 @@ type State struct {
 	Watch     Watch         `cbor:"54,keyasint,omitzero" level:"5"`
 
 	History History `cbor:"70,keyasint,omitzero" level:"5"`
+	Origin  Origin  `cbor:"80,keyasint,omitzero" level:"5"`
 
 	// Domains are host names that the directory gives to no other stack while they are here. Some of the stack's may be missing.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
@@ -171,6 +172,9 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.keepReleases(append(s.AllReleases(), r.Release))
 		s.Failure = ""
 	}
+	if r.Origin.Parent != "" {
+		s.beginAsFork(index, r.Origin)
+	}
 	if r.Rewinds() {
 		s.rewind(index, r.Rewind)
 	} else if r.History != nil {
@@ -200,7 +204,7 @@ func (s *State) judge(r Record) Verdict {
 		return Gap
 	case r.Kind == KindWrite && sealed && !failpoint.Removed(failpoint.Spend):
 		return Refused // the part's image would no longer match its files
-	case r.Releases() && r.Release.Version != current.Version+1, r.Rewinds() && !s.mayRewind(r):
+	case r.Releases() && r.Release.Version != current.Version+1, r.Rewinds() && !s.mayRewind(r), r.Origin.Parent != "" && !s.IsBlank():
 		return Refused
 	}
 	return Accepted

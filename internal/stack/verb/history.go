@@ -14,6 +14,10 @@ import (
 
 // Mark makes a point with a label. It wakes no part.
 func Mark(ctx context.Context, m *stack.Manager, id app.ID, label string) (ledger.Point, error) {
+	return mark(ctx, m, id, app.Marked, label)
+}
+
+func mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, label string) (ledger.Point, error) {
 	v, err := m.Visit(ctx, id, stack.ToKeepHistory)
 	if err != nil {
 		return ledger.Point{}, err
@@ -22,7 +26,7 @@ func Mark(ctx context.Context, m *stack.Manager, id app.ID, label string) (ledge
 	if _, deployed := v.State().Release(); !deployed {
 		return ledger.Point{}, stack.ErrNoRelease
 	}
-	point, err := v.Mark(ctx, app.Marked, label)
+	point, err := v.Mark(ctx, cause, label)
 	if err != nil && v.Err() != nil {
 		err = stack.Unavailable(fmt.Errorf("the point may or may not have been made: %w", err))
 	}

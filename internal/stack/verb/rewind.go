@@ -84,9 +84,9 @@ func undoOf(points []ledger.Point, version int) uint64 {
 	return 0
 }
 
-// Boot starts the app after a rewind, so that its workers run and its user learns how that went.
-func Boot(ctx context.Context, m *stack.Manager, id app.ID) error {
-	_, err := withInstance(ctx, m, id, stack.ToRewind, func(instance stack.Instance) error { return instance.Ensure(ctx, app.Web) })
+// Boot starts the app after a rewind or a fork, so that its workers run and its user learns how that went.
+func Boot(ctx context.Context, m *stack.Manager, id app.ID, purpose stack.Purpose) error {
+	_, err := withInstance(ctx, m, id, purpose, func(instance stack.Instance) error { return instance.Ensure(ctx, app.Web) })
 	return err
 }
 

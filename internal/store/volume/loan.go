@@ -103,10 +103,13 @@ func (s *Store) settleLoans() error {
 	return s.view(func(st *state) error { st.file.SetLent(lent...); return nil })
 }
 
-// Lend durably makes an offer for Adopt in the new folder dir, on the same disk: the volume as it was at a point. It copies no block.
+// Lend durably makes an offer for Adopt in dir, on the same disk: the volume as it was at a point other than 0. It copies no block, and may be repeated.
 func (s *Store) Lend(index uint64, dir string) error {
 	s.saving.Lock() // so the point's slots stay, even if it is dropped
 	defer s.saving.Unlock()
+	if _, err := loadCheckpoint(dir); err == nil { // a record may count on it
+		return nil
+	}
 	var st *state
 	var p point
 	err := s.view(func(now *state) (err error) {
@@ -127,10 +130,8 @@ func (s *Store) lend(st *state, p point, dir string) error {
 	offer := checkpoint{Summary: summary{
 		Table: p.Summary.Table, Births: p.Summary.Births, LastInode: p.Summary.LastInode, UsedBytes: p.Summary.UsedBytes, Orphans: p.Summary.Orphans,
 	}}
-	if err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(blocksPath(dir, 0), nil, 0o600), statefile.SyncDir(filepath.Dir(dir))); err != nil {
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.WriteFile(blocksPath(dir, 0), nil, 0o600), statefile.SyncDir(filepath.Dir(dir))); err != nil {
 		return err
-	} else if p.Reach == nil {
-		return offer.save(dir)
 	}
 	own, err := st.file.OwnSlots(p.Reach)
 	if err != nil {

@@ -32,6 +32,7 @@ type verbs struct {
 	Releases releasesVerb `cmd:"" group:"Apps" help:"List an app's releases."`
 	Rollback rollbackVerb `cmd:"" group:"Apps" help:"Deploy an earlier release again."`
 	Env      envVerb      `cmd:"" group:"Apps" help:"Show or change an app's environment."`
+	Turn     turnVerb     `cmd:"" group:"Apps" help:"Turn an app's schedules, workers or outbound traffic on or off."`
 	Domains  domainsVerb  `cmd:"" group:"Apps" help:"Show or change an app's host names."`
 	Run      runVerb      `cmd:"" group:"Apps" help:"Run a one-off command beside an app."`
 	Destroy  destroyVerb  `cmd:"" group:"Apps" help:"Delete an app and all its data."`
@@ -42,6 +43,7 @@ type verbs struct {
 	History historyVerb `cmd:"" group:"Data" help:"List the points that an app can be rewound to, without waking it."`
 	Mark    markVerb    `cmd:"" group:"Data" help:"Make a point with a label, without waking the app."`
 	Rewind  rewindVerb  `cmd:"" group:"Data" help:"Take an app's database, /data, code and variables back to a point."`
+	Fork    forkVerb    `cmd:"" group:"Data" help:"Copy an app with its database, /data, code and variables, without waking it."`
 	Backup  backupVerb  `cmd:"" group:"Data" help:"Save an app's database and /data to a new folder."`
 	Restore restoreVerb `cmd:"" group:"Data" help:"Replace an app's data from a backup, or from any pg_dump file."`
 	Recover recoverVerb `cmd:"" group:"Data" help:"Bring an app that has lost its quorum for good back from its last copy."`

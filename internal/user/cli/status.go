@@ -40,6 +40,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
+		{"fork of", describeOrigin(status.Origin)}, {"turned off", listActivities(status.Off)},
 		{"redis", redis}, {"warning", strings.Join(doubts, "; ")},
 		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
 	} {

@@ -57,6 +57,9 @@ type Status struct {
 	DiskLimitBytes int64              `json:"disk_limit_bytes"`
 	// Details traces each part's latest start, and says why one has no image.
 	Details map[app.Part]host.PartStatus `json:"details"`
+	// Origin is zero unless the app is a fork.
+	Origin Origin         `json:"origin,omitzero"`
+	Off    []app.Activity `json:"off,omitempty"`
 	app.Background
 }
 

@@ -47,6 +47,8 @@ type Change struct {
 	Scratch *[]string `json:"scratch,omitempty"`
 	// Redis is app.RedisAuto, app.RedisDurable or app.RedisVolatile.
 	Redis *string `json:"redis,omitempty"`
+	// Turn has true for what is to be on, and false for what is to be off. A rollback changes neither.
+	Turn map[app.Activity]bool `json:"turn,omitempty"`
 
 	// Home names the node that a new app prefers. An app that exists stays where it is.
 	Home string `json:"home,omitempty"`
@@ -97,6 +99,11 @@ var (
 func (c Change) Check() error {
 	if err := cmp.Or(checkEnv(c.SetEnv), checkEnv(c.FileEnv)); err != nil {
 		return err
+	}
+	for activity := range c.Turn {
+		if err := activity.Check(); err != nil {
+			return err
+		}
 	}
 	switch {
 	case c.textBytes() > MaxTextBytes:
@@ -213,7 +220,7 @@ func checkSchedules(schedules []app.Schedule) error {
 
 // Apply returns base, which is zero for a new app, with the change made.
 func (c Change) Apply(base app.Release) (app.Release, error) {
-	r := base
+	r := base.WithOff()
 	r.Note = c.Note
 	if code := c.Code; code != nil {
 		r.Bundle, r.Web, r.Migrate, r.OwnRoot, r.WorkDir, r.ImageEnv = code.Bundle, code.Web, code.Migrate, code.OwnRoot, code.WorkDir, code.Env
@@ -247,7 +254,16 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	if r.Persist, r.Scratch = given(c.Persist, r.Persist), given(c.Scratch, r.Scratch); r.Static != "" {
 		r.Persist, r.Scratch = nil, nil
 	}
-	return r, r.CheckFolders()
+	return r.WithOff(c.leftOff(base)...), r.CheckFolders()
+}
+
+func (c Change) leftOff(base app.Release) (off []app.Activity) {
+	for _, activity := range app.Activities {
+		if on, turned := c.Turn[activity]; !on && (turned || slices.Contains(base.Off, activity)) {
+			off = append(off, activity)
+		}
+	}
+	return off
 }
 
 func given[T any](value *T, otherwise T) T {

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/verb"
+	"tidewell/internal/user/client"
+)
+
+// maxForkDepth bounds the block files that one volume keeps on the disk.
+const maxForkDepth = 8
+
+// forkOrder is what the node that was called makes of a client.ForkRequest, for the fork's home.
+type forkOrder struct {
+	client.ForkRequest
+	Parent app.ID
+}
+
+func (a *API) markForFork(w http.ResponseWriter, call stackCall) error {
+	point, err := verb.MarkForFork(call.Context(), a.Stacks, call.id)
+	return Answer(w, describePoint(point), err)
+}
+
+// createFork makes a blank stack on the parent's nodes.
+func (a *API) createFork(call *stackCall) error {
+	var order forkOrder
+	decoder := json.NewDecoder(bytes.NewReader(call.body))
+	decoder.DisallowUnknownFields()
+	if err := cmp.Or(decoder.Decode(&order.ForkRequest), order.Check()); err != nil {
+		return badRequest(err)
+	} else if order.At == "" {
+		return failure(http.StatusBadRequest, `name a point, as in {"from": "shop", "at": "42"}`)
+	}
+	ctx, by := call.Context(), callerOf(call.Request)
+	if by.limited && !slices.Contains(by.grant.Apps, order.From) {
+		return beyondGrant(by.grant)
+	}
+	parent, err := a.Router.Refresh(ctx, order.From)
+	if err == nil {
+		err = by.mayUse(parent.App)
+	}
+	if err != nil {
+		return err
+	}
+	order.Parent = parent.ID
+	if call.body, err = json.Marshal(order); err != nil {
+		return err
+	}
+	return a.createInTurn(call, func(ctx context.Context) ([]peer.ID, error) {
+		known := a.summaries(ctx, []directory.App{parent.App})[parent.ID]
+		if len(known.Replicas) == 0 {
+			return nil, stack.Unavailable(fmt.Errorf("no replica of %s answers", order.From))
+		}
+		home := max(slices.Index(known.Replicas, known.Owner), 0) // which is never behind
+		return slices.Concat(known.Replicas[home:], known.Replicas[:home]), nil
+	})
+}
+
+func (a *API) fork(w http.ResponseWriter, call stackCall) error {
+	var order forkOrder
+	if err := json.Unmarshal(call.body, &order); err != nil {
+		return err
+	}
+	origin, first, err := a.beginFork(call, order)
+	if _, moved := errors.AsType[*stack.Elsewhere](err); moved {
+		return err
+	} else if err != nil {
+		if !errors.Is(err, verb.ErrNameTaken) {
+			a.undoCreate(call.Context(), call.id)
+		}
+		return explain(err)
+	}
+	forked := client.Forked{URL: a.url(call), Origin: describeOrigin(origin)}
+	if first.Static == "" {
+		began := time.Now()
+		err = verb.Boot(call.Context(), a.Stacks, call.id, stack.ToFork)
+		forked.Boot = time.Since(began)
+	}
+	if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
+		forked.BootFailure = explain(err).Message
+	}
+	return Answer(w, forked, nil)
+}
+
+func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, first app.Release, _ error) {
+	ctx := call.Context()
+	if own, _ := a.Stacks.Peek(call.id); !own.IsBlank() { // which is not to be claimed for nothing
+		return origin, first, verb.ErrNameTaken
+	}
+	parent, err := a.Stacks.Confirmed(ctx, order.Parent)
+	if err != nil {
+		return origin, first, err
+	}
+	origin = ledger.Origin{Parent: order.Parent, Depth: parent.Origin.Depth + 1}
+	if origin.Depth > maxForkDepth {
+		return origin, first, failure(http.StatusConflict, "%s is %d forks away from an app that was deployed, which is the limit: use backup and restore", order.From, maxForkDepth)
+	} else if origin.Point, err = parent.History.Find(app.ParseMoment(order.At, time.Now())); err != nil {
+		return origin, first, err
+	}
+	if order.TTL > 0 {
+		origin.ExpiresUnix = time.Now().Add(order.TTL).Unix() + 1
+	}
+	current, _ := parent.Release()
+	first, _ = parent.FindRelease(origin.Point.Version)
+	first.Note = fmt.Sprintf("fork of %s at point %d, with v%d", order.From, origin.Point.ID, first.Version)
+	if err := applyCeiling(&first, current, client.Change{}, call.limited); err != nil {
+		return origin, first, err
+	}
+	defer a.Bundles.Hold(first.Bundle)()
+	replicas := a.Stacks.Replicas(call.id)
+	if _, err = a.Bundles.Ensure(ctx, first.Bundle, replicas); err == nil {
+		err = a.Bundles.Replicate(ctx, first.Bundle, replicas)
+	}
+	if err != nil {
+		return origin, first, err
+	}
+	return origin, first, verb.Fork(ctx, a.Stacks, call.id, origin, first.WithOff(app.Activities...))
+}
+
+func describeOrigin(origin ledger.Origin) (described client.Origin) {
+	if origin.Parent != "" {
+		described = client.Origin{Parent: origin.Parent.Name(), Point: describePoint(origin.Point)}
+	}
+	if origin.ExpiresUnix != 0 {
+		described.Expires = time.Unix(origin.ExpiresUnix, 0).UTC()
+	}
+	return described
+}

@@ -1,0 +1,62 @@
+package verb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
+)
+
+// ErrNameTaken means that a fork would replace an app.
+var ErrNameTaken = errors.New("there is an app of that name already: destroy it, or give the fork another")
+
+// MarkForFork returns a point with all that the stack has confirmed so far. It wakes no part.
+func MarkForFork(ctx context.Context, m *stack.Manager, id app.ID) (ledger.Point, error) {
+	state, err := m.Confirmed(ctx, id)
+	if points := state.History.Points; err == nil && len(points) > 0 && !state.Open && !state.DiffersFromNewestPoint() {
+		return points[len(points)-1], nil
+	}
+	return mark(ctx, m, id, app.AtFork, "")
+}
+
+// Fork gives a blank stack the volumes of a point, and its first release, by one record. The parent must have its replicas on the same nodes.
+// Nothing runs yet. A failure leaves the stack blank, unless it says that it may not have.
+func Fork(ctx context.Context, m *stack.Manager, id app.ID, origin ledger.Origin, first app.Release) error {
+	v, err := m.Visit(ctx, id, stack.ToFork)
+	if err != nil {
+		return err
+	}
+	defer v.Leave()
+	done, err := v.BeginChange()
+	if err != nil {
+		return err
+	}
+	defer done()
+	first.Version, first.Created, first.Untried = 1, time.Now().UTC(), false
+	if !v.State().IsBlank() {
+		return ErrNameTaken
+	} else if err := v.AcceptsRelease(first); err != nil {
+		return err
+	}
+	adopted, err := v.Borrow(ctx, origin)
+	if err != nil {
+		return err
+	}
+	failpoint.Hit("fork.lent")
+	if err := v.CommitFork(first, origin); err != nil {
+		if err := learnFate(ctx, v, first, err); err != nil {
+			return err
+		}
+	}
+	failpoint.Hit("fork.committed")
+	if err := adopted(ctx); err != nil {
+		return fmt.Errorf("the fork is recorded, but too few replicas have it yet: %w", err)
+	}
+	_, _ = v.Mark(ctx, app.AtFork, "") // so that it can be rewound to its beginning
+	return nil
+}
