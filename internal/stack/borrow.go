@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -88,6 +89,7 @@ func (m *Manager) serveLend(ctx context.Context, _ peer.ID, asked loan) (none st
 	}
 	for !m.Groups.Holds(directory.GroupID(asked.To)) && wait.For(ctx, 5*time.Millisecond) { // its creation waits only for a quorum
 	}
+	failpoint.Hit("fork.lending")
 	return none, m.withMachine(origin.Parent, func(parent *ledger.Machine) error {
 		if !slices.Contains(parent.State().History.Points, origin.Point) { // the same number may be of another history
 			return ledger.ErrNoPoint

@@ -8,7 +8,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack"
-	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"
 )
 

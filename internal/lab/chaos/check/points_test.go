@@ -44,3 +44,25 @@ func TestARewindBringsBackAllOfAPointOrNothing(t *testing.T) {
 		require.Equal(t, test.broken, slices.Contains(Run(&history.Run{Steps: steps}).Broken(), Points), name)
 	}
 }
+
+func TestAForkHasOnePointAndItsOwnWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		fork, parent []int64
+		broken       bool
+	}{
+		"apart":                 {fork: []int64{1, 3}, parent: []int64{1, 2}},
+		"the point is lost":     {fork: []int64{3}, parent: []int64{1, 2}, broken: true},
+		"its own write is lost": {fork: []int64{1}, parent: []int64{1, 2}, broken: true},
+		"it has the parent's":   {fork: []int64{1, 2, 3}, parent: []int64{1, 2}, broken: true},
+		"the parent has its":    {fork: []int64{1, 3}, parent: []int64{1, 2, 3}, broken: true},
+	} {
+		steps := []*history.Step{
+			{Write: witness.Request{ID: 1}}, {Fork: 9, Seen: &history.Seen{Contents: witness.Contents{Appended: test.fork}}},
+			{Write: witness.Request{ID: 2}}, {Fork: 9, Write: witness.Request{ID: 3}}, {Seen: &history.Seen{Contents: witness.Contents{Appended: test.parent}}},
+		}
+		for i, step := range steps {
+			step.Span = history.Span{Start: history.Time(2*i + 1), End: history.Time(2*i + 2)}
+		}
+		require.Equal(t, test.broken, slices.Contains(Run(&history.Run{Steps: steps}).Broken(), Points), name)
+	}
+}
