@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/front/api"
 	"tidewell/internal/front/metrics"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
