@@ -1,8 +1,8 @@
 package stack
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -63,7 +63,7 @@ func (m *Manager) askForLoan(ctx context.Context, call string, asked loan, nodes
 	areEnough := func() bool { return len(done) >= enough && slices.Contains(done, m.self) }
 	for range nodes {
 		if a := <-answers; a.err != nil {
-			err = errors.Join(err, a.err)
+			err = cmp.Or(err, a.err)
 		} else if done = append(done, a.node); areEnough() {
 			defer time.AfterFunc(patience, cancel).Stop()
 		}
@@ -71,7 +71,7 @@ func (m *Manager) askForLoan(ctx context.Context, call string, asked loan, nodes
 	if areEnough() {
 		return done, nil
 	}
-	return nil, errors.Join(err, ledger.ErrNoQuorum)
+	return nil, cmp.Or(err, ledger.ErrNoQuorum)
 }
 
 // knowing returns a state of the stack for which has holds, if a quorum has one. It asks them only if this replica has none.
@@ -84,14 +84,14 @@ func (m *Manager) knowing(ctx context.Context, id app.ID, has func(ledger.State)
 
 func (m *Manager) serveLend(ctx context.Context, _ peer.ID, asked loan) (none struct{}, _ error) {
 	origin := asked.Origin
-	if _, err := m.knowing(ctx, origin.Parent, func(s ledger.State) bool { return s.Applied >= origin.Point.ID }); err != nil {
+	if _, err := m.knowing(ctx, origin.Parent, func(s ledger.State) bool { return s.Applied >= origin.Point().ID }); err != nil {
 		return none, err
 	}
 	for !m.Groups.Holds(directory.GroupID(asked.To)) && wait.For(ctx, 5*time.Millisecond) { // its creation waits only for a quorum
 	}
 	failpoint.Hit("fork.lending")
 	return none, m.withMachine(origin.Parent, func(parent *ledger.Machine) error {
-		if !slices.Contains(parent.State().History.Points, origin.Point) { // the same number may be of another history
+		if !slices.Contains(parent.State().History.Points, origin.Point()) { // the same number may be of another history
 			return ledger.ErrNoPoint
 		}
 		return m.withMachine(asked.To, func(fork *ledger.Machine) error { return parent.Lend(origin, fork) })
@@ -99,7 +99,7 @@ func (m *Manager) serveLend(ctx context.Context, _ peer.ID, asked loan) (none st
 }
 
 func (m *Manager) serveAdopted(ctx context.Context, _ peer.ID, asked loan) (none struct{}, _ error) {
-	isFork := func(s ledger.State) bool { return s.Origin == asked.Origin }
+	isFork := func(s ledger.State) bool { return s.Origin.Parent == asked.Origin.Parent }
 	state, err := m.knowing(ctx, asked.To, isFork)
 	if err == nil && !isFork(state) {
 		err = ErrNoRelease

@@ -107,15 +107,17 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	origin = ledger.Origin{Parent: order.Parent, Depth: parent.Origin.Depth + 1}
 	if origin.Depth > maxForkDepth {
 		return origin, first, failure(http.StatusConflict, "%s is %d forks away from an app that was deployed, which is the limit: use backup and restore", order.From, maxForkDepth)
-	} else if origin.Point, err = parent.History.Find(app.ParseMoment(order.At, time.Now())); err != nil {
+	}
+	point, err := parent.History.Find(app.ParseMoment(order.At, time.Now()))
+	if err != nil {
 		return origin, first, err
 	}
-	if order.TTL > 0 {
+	if origin.At = (ledger.Points{point}); order.TTL > 0 {
 		origin.ExpiresUnix = time.Now().Add(order.TTL).Unix() + 1
 	}
 	current, _ := parent.Release()
-	first, _ = parent.FindRelease(origin.Point.Version)
-	first.Note = fmt.Sprintf("fork of %s at point %d, with v%d", order.From, origin.Point.ID, first.Version)
+	first, _ = parent.FindRelease(point.Version)
+	first.Note = fmt.Sprintf("fork of %s at point %d, with v%d", order.From, point.ID, first.Version)
 	if err := applyCeiling(&first, current, client.Change{}, call.limited); err != nil {
 		return origin, first, err
 	}
@@ -132,7 +134,7 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 
 func describeOrigin(origin ledger.Origin) (described client.Origin) {
 	if origin.Parent != "" {
-		described = client.Origin{Parent: origin.Parent.Name(), Point: describePoint(origin.Point)}
+		described = client.Origin{Parent: origin.Parent.Name(), Point: describePoint(origin.Point())}
 	}
 	if origin.ExpiresUnix != 0 {
 		described.Expires = time.Unix(origin.ExpiresUnix, 0).UTC()

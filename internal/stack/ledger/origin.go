@@ -20,12 +20,15 @@ const offersFolder = "offers"
 // Origin is the point of another stack from which a fork began.
 type Origin struct {
 	Parent app.ID `cbor:"1,keyasint,omitempty" level:"5"`
-	Point  Point  `cbor:"2,keyasint,omitzero" level:"5"`
+	At     Points `cbor:"2,keyasint,omitempty" level:"5"` // just one
 	// Depth is 1 unless the parent is a fork too.
 	Depth int `cbor:"3,keyasint,omitempty" level:"5"`
 	// ExpiresUnix, unless zero, is when the fork is to be destroyed.
 	ExpiresUnix int64 `cbor:"4,keyasint,omitempty" level:"5"`
 }
+
+// Point returns where in its parent's history the fork began.
+func (o Origin) Point() Point { return History{Points: o.At}.newest() }
 
 // IsBlank reports whether the stack has neither a release nor a file, and so can become a fork.
 func (s State) IsBlank() bool {
@@ -33,7 +36,7 @@ func (s State) IsBlank() bool {
 }
 
 func (m *Machine) offerPath(origin Origin, part app.Part) string {
-	return filepath.Join(m.dir, offersFolder, fmt.Sprint(origin.Parent, ".", origin.Point.ID, ".", part))
+	return filepath.Join(m.dir, offersFolder, fmt.Sprint(origin.Parent, ".", origin.Point().ID, ".", part))
 }
 
 // Lend durably prepares a blank replica for the record with that origin. One that meets the record unprepared is rebuilt from the others.
@@ -43,11 +46,12 @@ func (m *Machine) Lend(origin Origin, to *Machine) error {
 		return err
 	}
 	var loans errgroup.Group
+	point := origin.Point()
 	for _, part := range PointParts {
 		loans.Go(func() error {
 			store, err := m.Volume(part)
-			if point := *origin.Point.Volume(part); err == nil && point != 0 {
-				err = store.Lend(point, to.offerPath(origin, part))
+			if index := *point.Volume(part); err == nil && index != 0 {
+				err = store.Lend(index, to.offerPath(origin, part))
 			}
 			return err
 		})
@@ -81,9 +85,10 @@ func (m *Machine) dropOffers(applied State) {
 }
 
 func (s *State) beginAsFork(index uint64, origin Origin) {
+	point := origin.Point()
 	s.Origin = origin
 	for _, part := range PointParts {
-		if *origin.Point.Volume(part) != 0 {
+		if *point.Volume(part) != 0 {
 			*s.written(part) = index
 		}
 	}
