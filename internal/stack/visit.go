@@ -81,6 +81,9 @@ func (v Visit) Instance(ctx context.Context) (Instance, app.Release, error) {
 	return instance, current, err
 }
 
+// Running returns the stack's instance, or nil if nothing has been started.
+func (v Visit) Running() Instance { return v.user.Running() }
+
 // InstanceOn returns the stack's instance, starting it on the given release if there is none.
 func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, error) {
 	instance, err := v.user.InstanceFor(ctx, release, false)

@@ -10,12 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/user/client"
 )
 
 // BenchmarkFork times it under eight writers, apart from the fork's boot and first answer. A fork's disk is that of its sleep after this,
-// as a share of its parent's. The last fork is made once the writers have stopped.
+// as a share of its parent's database, without the history. The last fork is made once the writers have stopped.
 func BenchmarkFork(b *testing.B) {
 	for _, nodes := range []int{1, 3} {
 		for _, megabytes := range []int{200, 2000} {
@@ -39,10 +40,10 @@ func timeForks(b *testing.B, nodes, rows int) {
 		require.NoError(b, err)
 		took := time.Since(began)
 		require.Equal(b, http.StatusOK, c.Get(c.Nodes[0], "copy", "/").Status)
+		answered := time.Since(began)
 		c.Sleep("copy")
 		time.Sleep(5 * time.Second) // for the standby's copy, and the replicas' checkpoints
-		parentBytes, err := machine.DiskBytes(dirs.Paths(c.Status("bank").ID)...)
-		require.NoError(b, err)
+		parentBytes := int64(nodes) * c.Status("bank").DiskUsedBytes[app.DB]
 		var ownBytes int64
 		require.NoError(b, machine.EachFile(dirs.Paths(c.Status("copy").ID), func(file *os.File) (err error) {
 			bytes, err := machine.DiskBytes(file.Name())
@@ -53,7 +54,8 @@ func timeForks(b *testing.B, nodes, rows int) {
 		}))
 		require.NoError(b, api.Destroy(c.Context(), "copy"))
 		for name, value := range map[string]float64{
-			"fork-ms": (took - forked.Boot).Seconds() * 1000, "boot-ms": forked.Boot.Seconds() * 1000, "disk-%": 100 * float64(ownBytes) / float64(parentBytes),
+			"fork-ms": (took - forked.Boot).Seconds() * 1000, "boot-ms": forked.Boot.Seconds() * 1000, "answer-ms": answered.Seconds() * 1000,
+			"disk-MiB": float64(ownBytes >> 20), "disk-%": 100 * float64(ownBytes) / float64(parentBytes),
 		} {
 			figures[kind+name] = append(figures[kind+name], value)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 )
 
 // forked returns the tenant of a fork that was made after a's last write. Each must find the other's next writes missing.
@@ -52,10 +53,7 @@ func TestAFaultInAForkLeavesAllOfItOrNothing(t *testing.T) {
 			}
 			require.Error(t, result())
 			parent.read(home)
-			fork.awaitRest(c.Nodes...)
-			c.Tidewell("move", fork.name, home.Name)
-			c.Restart(c.Nodes...)
-			fork.read(home)
+			fork.readBlocksOf(home)
 		})
 	}
 }
@@ -69,9 +67,13 @@ func TestAReplicaThatMissedAForkGetsItThoughTheParentIsGone(t *testing.T) {
 	fork := parent.forked("copy")
 	c.Tidewell("destroy", parent.name, "--yes")
 	c.Restart(late)
-	c.Eventually("the late replica is whole", func() bool { return c.Command("move", fork.name, late.Name).Run() == nil })
-	fork.read(late)
-	fork.killPart(late, app.DB) // or it would answer from its buffers
-	fork.read(late)
-	require.Equal(t, late, fork.owner())
+	fork.readBlocksOf(late)
+}
+
+func (a *tenant) readBlocksOf(n *dev.Node) {
+	a.Eventually("its replica is whole", func() bool { return a.Command("move", a.name, n.Name).Run() == nil })
+	a.read(n)
+	a.killPart(n, app.DB) // or it would answer from its buffers
+	a.read(n)
+	require.Equal(a.t, n, a.owner())
 }

@@ -23,7 +23,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		RemoveDeadSockets: func() error { return e.mounts[app.Web].get().RemoveDeadSockets() },
 		CheckpointDue:     e.mounts[app.DB].churn.AwaitDue,
-		Unlimit:           e.unlimit, NewDatabase: e.Before.DBWritten == 0, HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
+		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
 		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post,
 		DurableCache: e.Before.DurableCache, HasCacheVolume: e.hasCacheVolume, RecordCache: e.recordCache,
 		Gate: func(ctx context.Context) error {
@@ -35,6 +35,13 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		FetchBlock: e.node.FetchBlock,
 	}
+}
+
+func (e *Epoch) lacksDatabase() bool {
+	if e.Before.IsBlank() && wait.Closed(e.claimed) && e.claimErr == nil { // it may have become a fork in this epoch
+		return e.State().DBWritten == 0
+	}
+	return e.Before.DBWritten == 0
 }
 
 // AwaitClaim returns nil once the epoch has begun, unless it is over.

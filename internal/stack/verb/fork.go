@@ -8,9 +8,12 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 )
+
+const checkpointPatience = 1500 * time.Millisecond
 
 // ErrNameTaken means that a fork would replace an app.
 var ErrNameTaken = errors.New("there is an app of that name already: destroy it, or give the fork another")
@@ -22,6 +25,25 @@ func MarkForFork(ctx context.Context, m *stack.Manager, id app.ID) (ledger.Point
 		return points[len(points)-1], nil
 	}
 	return mark(ctx, m, id, app.AtFork, "")
+}
+
+// shortenRecovery has a running database write its buffers out, or else the fork's recovery would, into blocks of its own.
+// The second checkpoint takes what has changed during the first. A failure costs only time and room.
+func shortenRecovery(ctx context.Context, v stack.Visit) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointPatience)
+	defer cancel()
+	instance := v.Running()
+	for range 2 {
+		if instance == nil || instance.Parts()[app.DB].State != app.Awake {
+			return
+		}
+		conn, err := instance.Dial(ctx, app.DB)
+		if err != nil {
+			return
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		_ = service.Checkpoint(conn)
+	}
 }
 
 // Fork gives a blank stack the volumes of a point, and its first release, by one record. The parent must have its replicas on the same nodes.

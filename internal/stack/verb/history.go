@@ -26,6 +26,9 @@ func mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, lab
 	if _, deployed := v.State().Release(); !deployed {
 		return ledger.Point{}, stack.ErrNoRelease
 	}
+	if cause == app.AtFork {
+		shortenRecovery(ctx, v)
+	}
 	await, err := v.Mark(ctx, cause, label)
 	if err != nil {
 		return ledger.Point{}, err
