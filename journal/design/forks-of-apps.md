@@ -36,3 +36,14 @@ A release that turns it on has it while it is tried, or an app that needs it to 
 **The first version (`0d5d46b`) looked better than it was.** The fork took 39 to 63 ms at 200 MB and 49 to 79 at 2 GB, and its boot 115 to 155 ms. But the database was taken for a new one, so its recovery
 came in the first request, which was not timed. That recovery rewrote every page that the parent had changed since its checkpoint: 15 to 49% of the parent's whole disk at 200 MB, and 1.5 to 6.5% at 2 GB.
 So a running parent now gets two checkpoints first, for at most 1.5 s. A fork of an earlier point still pays for its recovery.
+
+With that (`6eb6a12`), three forks each under load, and one after the writers had stopped. Disk is what the sleeping fork has of its own on three nodes, images included, and its share of three copies of the parent's database.
+
+| | The fork | Its boot | To its first answer | Disk |
+|---|---|---|---|---|
+| 200 MB, busy | 0.88 to 1.53 s | 0.33 to 0.35 s | 1.26 to 1.92 s | 21 to 32 MiB, 2.8 to 4.0% |
+| 2 GB, busy | 0.40 to 1.03 s | 0.35 to 0.39 s | 0.78 to 1.46 s | 33 to 38 MiB, 0.6% |
+| 200 MB, quiet | 75 ms | 0.35 s | 0.46 s | 18 MiB, 2.4% |
+| 2 GB, quiet | 78 ms | 0.24 s | 0.35 s | 18 MiB, 0.3% |
+
+The checkpoints are nearly all of a busy fork's time, and the parent's requests meanwhile were not timed.

@@ -28,7 +28,7 @@ type Origin struct {
 }
 
 // Point returns where in its parent's history the fork began.
-func (o Origin) Point() Point { return History{Points: o.At}.newest() }
+func (o Origin) Point() Point { return History{Points: o.At}.Newest() }
 
 // IsBlank reports whether the stack has neither a release nor a file, and so can become a fork.
 func (s State) IsBlank() bool {

@@ -24,7 +24,7 @@ func MarkForFork(ctx context.Context, m *stack.Manager, id app.ID) (ledger.Point
 	if points := state.History.Points; err == nil && len(points) > 0 && !state.Open && !state.DiffersFromNewestPoint() {
 		return points[len(points)-1], nil
 	}
-	return mark(ctx, m, id, app.AtFork, "")
+	return Mark(ctx, m, id, app.AtFork, "")
 }
 
 // shortenRecovery has a running database write its buffers out, or else the fork's recovery would, into blocks of its own.

@@ -12,12 +12,8 @@ import (
 	"tidewell/internal/stack/ledger"
 )
 
-// Mark makes a point with a label. It wakes no part.
-func Mark(ctx context.Context, m *stack.Manager, id app.ID, label string) (ledger.Point, error) {
-	return mark(ctx, m, id, app.Marked, label)
-}
-
-func mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, label string) (ledger.Point, error) {
+// Mark makes a point. It wakes no part.
+func Mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, label string) (ledger.Point, error) {
 	v, err := m.Visit(ctx, id, stack.ToKeepHistory)
 	if err != nil {
 		return ledger.Point{}, err
