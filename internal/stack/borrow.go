@@ -90,11 +90,11 @@ func (m *Manager) serveLend(ctx context.Context, _ peer.ID, asked loan) (none st
 	for !m.Groups.Holds(directory.GroupID(asked.To)) && wait.For(ctx, 5*time.Millisecond) { // its creation waits only for a quorum
 	}
 	failpoint.Hit("fork.lending")
-	return none, m.withMachine(origin.Parent, func(parent *ledger.Machine) error {
+	return none, m.WithMachine(origin.Parent, func(parent *ledger.Machine) error {
 		if !slices.Contains(parent.State().History.Points, origin.Point()) { // the same number may be of another history
 			return ledger.ErrNoPoint
 		}
-		return m.withMachine(asked.To, func(fork *ledger.Machine) error { return parent.Lend(origin, fork) })
+		return m.WithMachine(asked.To, func(fork *ledger.Machine) error { return parent.Lend(origin, fork) })
 	})
 }
 
