@@ -126,7 +126,7 @@ func (a *API) createToUnarchive(call *stackCall) error {
 		return failure(http.StatusForbidden, "only the cluster's own token can read the archive")
 	}
 	call.creates = true
-	return a.createIfNew(call, client.Change{})
+	return a.createIfNew(call, a.Cluster.Placement.Pick)
 }
 
 func (a *API) unarchive(w http.ResponseWriter, call stackCall) error {
