@@ -39,13 +39,3 @@ func (in *Instance) hasProcess(name app.Part) bool {
 	p := in.parts[name]
 	return p.running != nil || p.sealed.HasProcess()
 }
-
-// heldPorts lists those at which a caller waits for a boot.
-func (in *Instance) heldPorts() (ports []int) {
-	for name, port := range serverPorts {
-		if !in.hasProcess(name) {
-			ports = append(ports, port)
-		}
-	}
-	return ports
-}

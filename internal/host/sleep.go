@@ -224,7 +224,7 @@ func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part,
 	if err != nil {
 		return Sealed{}, "", err
 	}
-	links := network.links.NewSave(in.heldPorts()...)
+	links := network.links.NewSave(serverPorts[app.DB], serverPorts[app.Cache])
 	defer links.Close()
 	var mu sync.Mutex
 	try, giveUp := context.WithCancel(ctx)

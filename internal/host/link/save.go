@@ -26,15 +26,15 @@ var (
 // captured, and those that the table holds for the rest. It changes none of
 // them, so the parts can thaw at any point.
 type Save struct {
-	table     *Table
-	heldPorts []int
+	table       *Table
+	serverPorts []int
 
 	mu      sync.Mutex // taken after table.mu
 	claimed []socket
 }
 
-// NewSave starts a Save, which must be closed. A connection to one of heldPorts waits for a boot, and makes it busy.
-func (t *Table) NewSave(heldPorts ...int) *Save { return &Save{table: t, heldPorts: heldPorts} }
+// NewSave starts a Save, which must be closed. It is busy while a connection to one of serverPorts has not reached its server.
+func (t *Table) NewSave(serverPorts ...int) *Save { return &Save{table: t, serverPorts: serverPorts} }
 
 // Claimer takes the TCP sockets of one frozen part.
 func (s *Save) Claimer(part app.Part) fdstate.Claimer { return claimer{s, part} }
@@ -49,10 +49,8 @@ func (c claimer) Claim(fd int) (string, error) {
 		return "", nil
 	}
 	// Finish would find a waiting connection too, but only after the images are written.
-	if v, err := inspect(fd); err != nil {
+	if _, err := inspect(fd); err != nil {
 		return "", err
-	} else if v.condition == reset && v.remote.Addr().IsLoopback() && slices.Contains(c.save.heldPorts, int(v.remote.Port())) {
-		return "", fmt.Errorf("%w: a connection to port %d waits for its server", fdstate.ErrBusy, v.remote.Port())
 	}
 	c.save.mu.Lock()
 	defer c.save.mu.Unlock()
@@ -95,7 +93,7 @@ func (s *Save) Finish() ([]byte, error) {
 	for _, h := range t.held {
 		sockets = append(sockets, *h)
 	}
-	ends, err := t.describe(sockets)
+	ends, err := t.describe(sockets, s.serverPorts)
 	if err != nil {
 		return nil, fmt.Errorf("save links: %w", err)
 	}
@@ -112,7 +110,7 @@ func routeOf(local, remote netip.AddrPort) route {
 
 func (r route) reversed() route { return route{r.remote, r.local} }
 
-func (t *Table) describe(sockets []socket) ([]end, error) {
+func (t *Table) describe(sockets []socket, serverPorts []int) ([]end, error) {
 	ends, views := make([]end, len(sockets)), make([]view, len(sockets))
 	byRoute := map[route]int{}
 	for i, s := range sockets {
@@ -143,6 +141,8 @@ func (t *Table) describe(sockets []socket) ([]end, error) {
 		} else if peer, ok := relayed[i]; ok {
 			e.Condition, e.Peer = paired, peer
 			e.Unread, err = unread(v.fd)
+		} else if port := int(own.remote.Port()); v.condition == reset && own.remote.Addr().IsLoopback() && slices.Contains(serverPorts, port) {
+			err = fmt.Errorf("%w: a connection to port %d waits for its server", fdstate.ErrBusy, port)
 		} else {
 			e.Remote, e.Finished = v.remote, v.condition == reset && v.info.State == unix.BPF_TCP_CLOSE && hasEndOfFile(v.fd)
 			e.Unread, err = t.unpairedBytes(v)
