@@ -47,3 +47,5 @@ With that (`6eb6a12`), three forks each under load, and one after the writers ha
 | 2 GB, quiet | 78 ms | 0.24 s | 0.35 s | 18 MiB, 0.3% |
 
 The checkpoints are nearly all of a busy fork's time, and the parent's requests meanwhile were not timed.
+
+`tidelab chaos --rewind-every 500ms --forks` checks under faults that each fork has one point and its own writes, and that its parent has none of those.

@@ -47,7 +47,8 @@ type Options struct {
 	NoDrains    bool          `help:"Drain no nodes. With fewer than four, none is drained anyway."`
 	// RewindEvery is off so that a seed's load stays what it was. Turn it on to check points: see journal/design/points.md.
 	RewindEvery time.Duration `help:"About how often to mark and rewind one more app, which is written to meanwhile. 0: never."`
-	Forks       bool          `default:"true" negatable:"" help:"Fork that app too, and write to both."`
+	// Forks is off for the same reason. Turn it on to check that forks and parents stay apart: see journal/design/forks-of-apps.md.
+	Forks bool `help:"Fork that app too, and write to both."`
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 }
