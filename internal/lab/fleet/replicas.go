@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
+	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 
@@ -112,7 +114,7 @@ func (p *player) throughEachReplica(ctx context.Context, name string, check func
 			}
 			err = fmt.Errorf("on %s: %w", node, err)
 		}
-		if failures++; errors.Is(err, bench.ErrBadRows) || failures == deployTries || !wait.For(ctx, time.Second) {
+		if failures++; errors.Is(err, bench.ErrBadRows) || failures == deployTries || !wait.For(ctx, time.Duration(failures)*2*time.Second) {
 			return len(passed), err
 		}
 	}
@@ -124,12 +126,17 @@ func (p *player) checkAt(ctx context.Context, name, node string, check func(cont
 	if err := p.api.Move(ctx, name, node); err != nil {
 		return err
 	}
+	// A busy home would hand a request's wake to its standby, but not a command's.
+	if _, err := p.api.Run(ctx, name, client.Command{Argv: []string{"true"}}, strings.NewReader(""), io.Discard, io.Discard); err != nil {
+		return err
+	}
 	if err := check(ctx); err != nil {
 		return err
 	}
 	status, err := p.api.Status(ctx, name)
 	if origin := status.Details[app.DB].Origin; err == nil && (status.Owner != node || origin != "cold") {
 		err = fmt.Errorf("the database did not boot there: it is %q on %s", origin, status.Owner)
+		fmt.Fprintln(p.progress, time.Now().Format(time.TimeOnly), name, "on", node, "of", status.Replicas, err)
 	}
 	return errors.Join(err, p.api.Sleep(ctx, name))
 }
