@@ -119,6 +119,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	peer.Handle(m.Peers, lendCall, m.serveLend)
 	peer.Handle(m.Peers, adoptedCall, m.serveAdopted)
+	peer.Handle(m.Peers, clockCall, serveClock)
 	m.background.Go(m.scrubForever)
 	m.background.Go(m.trimHistoriesForever)
 	return m
