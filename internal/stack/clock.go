@@ -16,8 +16,8 @@ const (
 	clockSlack, clockPatience = time.Minute, time.Second
 )
 
-// clockLead returns how far this node's clock is ahead of most of a stack's replicas, if they can tell.
-func (m *Manager) clockLead(id app.ID) (lead time.Duration, known bool) {
+// ClockLead returns how far this node's clock is ahead of most of a stack's replicas, if they can tell.
+func (m *Manager) ClockLead(id app.ID) (lead time.Duration, known bool) {
 	var mu sync.Mutex
 	others, leads := m.otherReplicas(id), []time.Duration{0}
 	if len(others) == 0 || peer.FirstToAgree(m.ctx, others, clockPatience, func(ctx context.Context, node peer.ID) bool {

@@ -114,7 +114,6 @@ func New(opts Options) *API {
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
-	peer.Handle(a.peers, clockCall, serveClock)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed

@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )
 
 const (
-	clockCall = "api.clock"
 	// A fork that has expired and is still there is tried again after a pause, which doubles.
 	firstExpiryPause, longestExpiryPause = time.Second, 10 * time.Minute
 )
@@ -45,22 +43,10 @@ func (a *API) WatchExpiry(id app.ID) {
 
 // expire goes by the clocks of a quorum, so that a wrong one deletes nothing.
 func (a *API) expire(ctx context.Context, id app.ID, due time.Time) error {
-	replicas, agreeing := a.Stacks.Replicas(id), 0
-	for _, node := range replicas {
-		asking, cancel := context.WithTimeout(ctx, summariesTimeout)
-		if nowUnix, err := peer.Call[int64](asking, a.peers, node, clockCall, struct{}{}); err == nil && nowUnix >= due.Unix() {
-			agreeing++
-		}
-		cancel()
-	}
-	if agreeing <= len(replicas)/2 {
+	if lead, known := a.Stacks.ClockLead(id); !known || time.Since(due) < lead {
 		return errors.New("too few of its replicas say that its time is up")
 	}
 	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
 	defer cancel()
 	return a.destroyApp(ctx, id)
-}
-
-func serveClock(context.Context, peer.ID, struct{}) (nowUnix int64, _ error) {
-	return time.Now().Unix(), nil
 }
