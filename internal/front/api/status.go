@@ -21,6 +21,9 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 		Origin: describeOrigin(found.Origin), Off: found.Release.Off,
 	}
+	if a.Archiver != nil {
+		status.Archive = new(a.Archiver.Status(call.id))
+	}
 	for part, detail := range found.Parts {
 		status.Parts[part] = detail.State
 		if wake := found.LastWake; wake != nil && detail.Origin == "" {
