@@ -15,10 +15,11 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [extensions](design/extensions.md) | A listed extension looks trusted inside the database's sandbox, and the server offers TLS although the default URL does not use it. |
 | Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
 | Data and ownership | [forked-histories](design/forked-histories.md) | Each log keeps a list of its reigns, so that two histories are told apart when they meet, and the one that loses is kept. |
+| Data and ownership | [forks-of-apps](design/forks-of-apps.md) | A fork reads its parent's block file through a hard link, so it copies nothing and either side can go first. |
 | Data and ownership | [format-level](design/format-level.md) | A stack's format rises with the first record that is written once all its replicas know it. |
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
-| Data and ownership | [idle-stacks](design/idle-stacks.md) | A database or cache is made at its first connection, which cuts an empty app from 113 MiB to 6.7. |
+| Data and ownership | [idle-stacks](design/idle-stacks.md) | A database or cache is made at its first connection, and new databases share their blocks, which cuts an empty app from 112 MiB to 6.5. |
 | Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
