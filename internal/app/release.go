@@ -93,7 +93,7 @@ const (
 
 // WantsDurableCache reports whether Redis is to evict nothing, and to keep its keys through a crash.
 func (r Release) WantsDurableCache() bool {
-	return r.Redis == RedisDurable || r.Redis == "" && len(r.Workers) > 0
+	return r.Redis == RedisDurable || r.Redis == "" && len(r.Workers)+len(r.OffWorkers) > 0
 }
 
 // Limits bounds what a stack may use. Zero CPUs or Processes means the node's default.
