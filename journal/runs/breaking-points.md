@@ -20,6 +20,7 @@ All are as strict as before. No limit, seed or timing changed.
 
 - [A rewind dropped its own undoing](../bugs/fixed/rewind-drops-its-undo.md), if the disk limit had been raised since the point.
 - [One wrong clock dropped marks](../bugs/fixed/wrong-clock-drops-points.md).
+- Nobody was told when a crowded disk cost a mark. The stack's state now notes it for `history`, and `mark` warns. `status` and the metrics still do not show it.
 
 ## Held, on three real nodes
 
@@ -44,4 +45,10 @@ Each ran once or twice.
 
 The first connection to a database on a new node took 7 to 8.5 s on a starved machine, since the node makes its empty cluster then. A client with a 5 s limit would have given up.
 
-Not tried: a nearly full disk, and a real jump of a clock.
+## A small disk
+
+One node had 1,500 MiB, and a file of 150 MiB was overwritten and marked eight times. No write failed. But the history itself made the disk short twice, and the room then fell to 64 MiB at once.
+So every earlier mark went, the latest only seconds old, where dropping the oldest would have done. The manual says so, and it was left.
+A room that shrinks by the shortfall would keep more, but a rewind could then no longer tell beforehand whether its undo will stay.
+
+Not tried: several apps that fill one disk together, and a real jump of a clock.

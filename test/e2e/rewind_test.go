@@ -70,6 +70,9 @@ func historyKeepsToItsRoom(t *testing.T, c *harness.Cluster, name string) {
 		c.Tidewell("mark", name, label)
 	}
 	require.Equal(t, []string{"mark b", "mark c"}, pointsOf(t, c, name))
+	told, err := c.Command("history", name).CombinedOutput()
+	require.NoError(t, err)
+	require.Contains(t, string(told), `went early was "a"`)
 	c.Deploy(name, folder, "--history", "none", "--no-start")
 	c.Sleep(name)
 	require.Equal(t, "[]", c.Tidewell("history", name, "--json"))

@@ -25,6 +25,10 @@ func (a *API) history(w http.ResponseWriter, call stackCall) error {
 		Points: []client.Point{}, KeptFor: max(release.KeepsHistoryFor(), 0),
 		UsedBytes: state.History.Bytes, RoomBytes: a.Stacks.HistoryRoom(call.id, state),
 	}
+	history.ShortOfDisk = history.RoomBytes < state.LargestDiskBytes()
+	if squeeze := state.History.Squeeze; squeeze.UnixMS != 0 {
+		history.Squeezed, history.LostLabel = time.UnixMilli(squeeze.UnixMS).UTC(), squeeze.Label
+	}
 	for _, p := range state.History.Points {
 		history.Points = append(history.Points, describePoint(p))
 	}

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -123,6 +124,9 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	}
 	for _, p := range points[:excess] {
 		edit.Forget = append(edit.Forget, p.ID)
+		if !errors.Is(refusal, ErrNoHistory) {
+			edit.Squeeze = ledger.Squeeze{UnixMS: e.now().UnixMilli(), Label: cmp.Or(p.Label, edit.Squeeze.Label, state.History.Squeeze.Label)}
+		}
 	}
 	edit.Forget = append(edit.Forget, ledger.Outlived(points[excess:], now, release.KeepsHistoryFor())...)
 	return &edit, refusal

@@ -45,15 +45,23 @@ type History struct {
 	// Releases are those that points name, and that the State has otherwise forgotten.
 	Releases []app.Release `cbor:"2,keyasint,omitempty" level:"5"`
 	// Bytes is about what the points took beyond the present, at the last Edit.
-	Bytes int64 `cbor:"3,keyasint,omitempty" level:"5"`
+	Bytes   int64   `cbor:"3,keyasint,omitempty" level:"5"`
+	Squeeze Squeeze `cbor:"4,keyasint,omitzero" level:"5"`
+}
+
+// Squeeze tells the owner when points last went for lack of room, and the latest label that has gone that way.
+type Squeeze struct {
+	UnixMS int64  `cbor:"1,keyasint,omitempty" level:"5"`
+	Label  string `cbor:"2,keyasint,omitempty" level:"5"`
 }
 
 // Edit is a change of the history. The owner decides it, so replicas need not agree on how points thin out.
 type Edit struct {
 	// Add, if it has a cause, is a new point. The replicas fill in all but its time, cause and label.
-	Add    Point    `cbor:"1,keyasint,omitzero" level:"5"`
-	Forget []uint64 `cbor:"2,keyasint,omitempty" level:"5"`
-	Bytes  int64    `cbor:"3,keyasint,omitempty" level:"5"`
+	Add     Point    `cbor:"1,keyasint,omitzero" level:"5"`
+	Forget  []uint64 `cbor:"2,keyasint,omitempty" level:"5"`
+	Bytes   int64    `cbor:"3,keyasint,omitempty" level:"5"`
+	Squeeze Squeeze  `cbor:"4,keyasint,omitzero" level:"5"`
 }
 
 // Find returns the latest point that has the ID or the label, or that was made by the time.
@@ -148,7 +156,7 @@ func (s *State) editHistory(index uint64, edit Edit) {
 		}
 		points = append(points, p)
 	}
-	s.History.Points, s.History.Bytes = points, edit.Bytes
+	s.History.Points, s.History.Bytes, s.History.Squeeze = points, edit.Bytes, cmp.Or(edit.Squeeze, s.History.Squeeze)
 	s.keepReleases(s.AllReleases())
 }
 

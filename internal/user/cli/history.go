@@ -33,6 +33,19 @@ func (v *historyVerb) Run(ctx context.Context, api *client.Client) error {
 	default:
 		fmt.Fprintf(os.Stderr, "Points are kept for %s, and take %s of their %s.\n",
 			units.HumanDuration(history.KeptFor), units.BytesSize(float64(history.UsedBytes)), units.BytesSize(float64(history.RoomBytes)))
+		warnOfShortDisk(history)
+		if !history.Squeezed.IsZero() {
+			fmt.Fprintf(os.Stderr, "Points last went early, for lack of room, at %s.\n", history.Squeezed.Format(pointTime))
+		}
+		if history.LostLabel != "" {
+			fmt.Fprintf(os.Stderr, "The latest mark that went early was %q.\n", history.LostLabel)
+		}
 	}
 	return err
+}
+
+func warnOfShortDisk(history client.History) {
+	if history.ShortOfDisk {
+		fmt.Fprintf(os.Stderr, "A node of the app is short of disk, so a point or mark may go once %s has changed after it.\n", units.BytesSize(float64(history.RoomBytes)))
+	}
 }

@@ -27,6 +27,11 @@ type History struct {
 	// UsedBytes is about what they take beyond the present, on each replica.
 	UsedBytes int64 `json:"used_bytes"`
 	RoomBytes int64 `json:"room_bytes"`
+	// ShortOfDisk says that the room is less than usual, because of one of the app's nodes.
+	ShortOfDisk bool `json:"short_of_disk,omitempty"`
+	// Squeezed is when points last went for lack of room, and LostLabel the latest that has gone that way.
+	Squeezed  time.Time `json:"squeezed,omitzero"`
+	LostLabel string    `json:"lost_label,omitempty"`
 }
 
 // History wakes nothing.
