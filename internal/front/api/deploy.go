@@ -35,9 +35,12 @@ func readChange(call stackCall) (change client.Change, err error) {
 	return change, nil
 }
 
+// pickNodes returns those of a new app, with its home first.
+type pickNodes func(context.Context) ([]peer.ID, error)
+
 // createIfNew claims the name and makes the stack's log.
 // It finishes the work of a node that died between the two.
-func (a *API) createIfNew(call *stackCall, change client.Change) error {
+func (a *API) createIfNew(call *stackCall, pick pickNodes) error {
 	// A client that gives up must not leave a name with no log behind it.
 	ctx, cancel := outlastingClient(call.Context())
 	defer cancel()
@@ -48,11 +51,7 @@ func (a *API) createIfNew(call *stackCall, change client.Change) error {
 			return failure(http.StatusBadRequest, "%v", err)
 		}
 		entry = directory.App{ID: app.NewID(name)}
-		if change.Home != "" {
-			entry.Replicas, err = a.Cluster.Placement.PickAt(ctx, change.Home)
-		} else {
-			entry.Replicas, err = a.Cluster.Placement.Pick(ctx)
-		}
+		entry.Replicas, err = pick(ctx)
 		if entry.Tenure = by.grant.Tenures[name]; err == nil && !by.limited {
 			entry.Tenure, err = a.Cluster.Directory.NextTenure(ctx, name)
 		}
@@ -115,13 +114,17 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		deploy := func() (app.Release, error) {
 			return verb.Deploy(call.Context(), a.Stacks, call.id, func(current app.Release) (app.Release, error) {
 				begun, first = true, current.Version == 0
-				if change.Home != "" && !first {
+				if first {
+					if err := a.checkNotHalfFilled(call.Context(), call.id); err != nil {
+						return current, err
+					}
+				} else if change.Home != "" {
 					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
 				}
 				next, err := a.nextRelease(call, change, current, out)
 				letGo = a.Bundles.Hold(next.Bundle)
 				return next, err
-			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, Out: out, Recording: announce})
+			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, MarkAfter: a.Archiver != nil, Out: out, Recording: announce})
 		}
 		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
 		giveUp := time.Now().Add(findTimeout)
@@ -155,6 +158,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		}
 		change.Note = fmt.Sprintf("rollback to v%d", base.Version)
 		base.History = current.History // or going back could drop the way forward
+		base = base.WithOff(current.Off...)
 		if change.KeepEnv {
 			base.Env, base.EnvFromFile = current.Env, current.EnvFromFile
 		}

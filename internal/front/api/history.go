@@ -40,7 +40,7 @@ func (a *API) mark(w http.ResponseWriter, call stackCall) error {
 	if err := app.CheckLabel(label); err != nil {
 		return badRequest(err)
 	}
-	point, err := verb.Mark(call.Context(), a.Stacks, call.id, label)
+	point, err := verb.Mark(call.Context(), a.Stacks, call.id, app.Marked, label)
 	return Answer(w, describePoint(point), err)
 }
 
@@ -87,7 +87,7 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 		}
 		end := client.End{Version: done.Release.Version, URL: a.url(call), Undo: done.Undo}
 		if done.Release.Static == "" {
-			err = verb.Boot(call.Context(), a.Stacks, call.id)
+			err = verb.Boot(call.Context(), a.Stacks, call.id, stack.ToRewind)
 		}
 		if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
 			end.BootFailure = explain(err).Message

@@ -167,6 +167,11 @@ func DiskBytes(paths ...string) (total int64, err error) {
 	return total, err
 }
 
+// IsBorrowed reports whether a volume's file is one that other stacks read too.
+func IsBorrowed(file *os.File) bool {
+	return strings.HasPrefix(filepath.Base(file.Name()), "borrowed.")
+}
+
 // Evict drops the files below paths from the page cache, and returns how many pages stayed.
 func Evict(paths []string) (stayed uint64, err error) {
 	err = EachFile(paths, func(file *os.File) error {
@@ -181,7 +186,9 @@ func Evict(paths []string) (stayed uint64, err error) {
 			}
 		}
 		err := errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), count())
-		stayed += cached.Cache
+		if !IsBorrowed(file) {
+			stayed += cached.Cache
+		}
 		return err
 	})
 	if err != nil {

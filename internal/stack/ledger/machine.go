@@ -57,12 +57,17 @@ func (m *Machine) Volume(part app.Part) (*volume.Store, error) {
 	if store := m.volumes[part]; store != nil {
 		return store, nil
 	}
+	var stock *volume.Stock
+	if part == app.DB {
+		stock = m.set.Stock
+	}
 	store, err := volume.Open(filepath.Join(m.dir, string(part)), volume.Options{
 		FetchBlock: func(ctx context.Context, block volume.BlockID) ([]byte, error) {
 			return m.set.hooks().FetchBlock(ctx, m.id, part, block)
 		},
 		OnDamage: func(err error) { m.set.hooks().Damaged(m.id, err) },
 		Reads:    &m.reads,
+		Stock:    stock,
 	})
 	if state := m.State(); err == nil && store.Index() < *state.written(part) {
 		err = errors.Join(fmt.Errorf("%w: it lacks writes after %d", volume.ErrCorrupt, store.Index()), store.Close())
@@ -108,6 +113,11 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 			m.holdsDeleted.Store(true)
 		}
 	}
+	if verdict == Accepted && record.Origin.Parent != "" {
+		if err := m.adoptOffers(index, &next); err != nil {
+			return nil, err
+		}
+	}
 	if verdict == Accepted && (record.History != nil || record.Rewinds()) {
 		if err := m.followHistory(index, record, &next); err != nil {
 			return nil, err
@@ -121,6 +131,9 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 	alarmed := next.WakeUnix != m.state.WakeUnix
 	m.state = next
 	m.mu.Unlock()
+	if next.History.Newest().ID == index {
+		m.set.hooks().Pointed(m.id)
+	}
 	if alarmed {
 		m.set.hooks().Alarmed(m.id, next.WakeUnix)
 	}
@@ -154,6 +167,7 @@ func (m *Machine) Checkpoint() error {
 			return volumeError("checkpoint", part, err)
 		}
 	}
+	m.dropOffers(state)
 	return writeState(m.dir, stateFile, state)
 }
 

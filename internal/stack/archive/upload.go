@@ -1,0 +1,198 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/bucket"
+	"tidewell/internal/store/volume"
+)
+
+const (
+	// A stack with no new point is looked up in the store once in trustLinkFor. An upload must end well within oldChainsStay.
+	trustLinkFor, uploadTimeout, oldChainsStay = time.Hour, 6 * time.Hour, 24 * time.Hour
+	// A chain ends at mostLinks, or once its changes are larger than the volumes.
+	mostLinks = 1000
+)
+
+// head is the newest link of a stack, and when the store was last asked for that.
+type head struct {
+	link
+	listed time.Time
+}
+
+// upload brings the archive to the stack's newest point. It returns the head that it knows of, even with an error.
+func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	if err := a.checkKey(ctx); err != nil {
+		return last, err
+	}
+	hint, err := a.Stacks.Peek(id)
+	if err != nil || !isAfter(hint.History.Newest(), last.point()) && time.Since(last.listed) < trustLinkFor {
+		return last, err
+	}
+	found, err := a.tidy(ctx, id)
+	if err != nil {
+		return last, err
+	}
+	last = head{found, time.Now()}
+	state, stored := hint.State, last.point()
+	if newest := state.History.Newest(); newest.ID <= stored.ID && isAfter(newest, stored) { // the log has gone back, unless this replica is behind
+		if state, err = a.Stacks.Confirmed(ctx, id); err != nil {
+			return last, err
+		}
+	}
+	next, from := nextLink(last.link, state)
+	isNew := isAfter(next.point(), stored)
+	if isNew || stored.ID != 0 && next.point() == stored {
+		err = a.uploadFiles(ctx, id, next.Release.Bundle, isNew)
+	}
+	if err != nil || !isNew {
+		return last, err
+	}
+	name := a.lineage.pathOf(id, next.place)
+	err = a.lineage.Bucket.Write(ctx, name+dataSuffix, func(w io.Writer) error {
+		bytes, err := a.writeChanges(a.paced(ctx, w), id, from, next.point())
+		if from.ID != 0 {
+			next.Bytes += bytes
+		}
+		return err
+	})
+	if err == nil {
+		err = a.lineage.save(ctx, name+linkSuffix, next)
+	}
+	if err == nil {
+		last.link = next
+	}
+	return last, err
+}
+
+// isAfter goes by the time too, since a log that has gone back gives out its IDs again.
+func isAfter(p, stored ledger.Point) bool { return p.ID > stored.ID || p.UnixMS > stored.UnixMS }
+
+// tidy removes old chains, and returns the newest link. That has only its place, so that a new chain begins, if its own has lost an object.
+func (a *Archiver) tidy(ctx context.Context, id app.ID) (link, error) {
+	objects, err := a.lineage.objectsOf(ctx, id)
+	if err != nil {
+		return link{}, err
+	}
+	newest, err := a.lineage.newestOf(ctx, id, objects)
+	if errors.Is(err, errNothing) || errors.Is(err, bucket.ErrDamaged) || err == nil && !isWhole(newest.place, objects) {
+		return link{place: newest.place}, nil
+	} else if err != nil {
+		return link{}, err
+	}
+	for _, old := range superseded(objects, time.Now()) {
+		if err := a.lineage.Bucket.Remove(ctx, a.lineage.folderOf(id)+"/"+old.Name); err != nil {
+			a.Logger.Warn("old objects stay in the archive", "stack", id, "error", err)
+			break
+		}
+	}
+	return newest, nil
+}
+
+// isWhole reports whether each link that leads to one is listed, with its data.
+func isWhole(newest place, objects []object) bool {
+	pieces, whole := map[place]int{}, map[uint64]bool{0: true}
+	for _, o := range slices.Backward(objects) {
+		if pieces[o.place]++; o.First == newest.First && pieces[o.place] == 2 && whole[o.From] {
+			whole[o.Point] = true
+		}
+	}
+	return whole[newest.Point]
+}
+
+// nextLink returns the link for the newest point, and the point that it builds on, if any.
+func nextLink(last link, state ledger.State) (next link, from ledger.Point) {
+	from, to := last.point(), state.History.Newest()
+	release, _ := state.FindRelease(to.Version)
+	number := last.place.Point/turn*turn + to.ID
+	if to.ID <= from.ID {
+		number += turn
+	}
+	next = link{place: place{Point: number, First: number}, At: ledger.Points{to}, Release: release}
+	emptied := from.Data != 0 && to.Data == 0 || from.DB != 0 && to.DB == 0
+	if emptied || !slices.Contains(state.History.Points, from) || last.Links >= mostLinks || last.Bytes > state.DataBytes+state.DBBytes {
+		return next, ledger.Point{}
+	}
+	next.place.From, next.place.First = last.place.Point, last.place.First
+	next.Previous, next.Links, next.Bytes = last.place, last.Links+1, last.Bytes
+	return next, from
+}
+
+func changedParts(from, to ledger.Point) []app.Part {
+	return slices.DeleteFunc(slices.Clone(ledger.PointParts), func(part app.Part) bool { return *from.Volume(part) == *to.Volume(part) })
+}
+
+// writeChanges pins every volume first, since the points may thin out meanwhile.
+func (a *Archiver) writeChanges(w io.Writer, id app.ID, from, to ledger.Point) (bytes int64, _ error) {
+	err := a.Stacks.WithMachine(id, func(machine *ledger.Machine) error {
+		var deltas []volume.Delta
+		for _, part := range changedParts(from, to) {
+			store, err := machine.Volume(part)
+			if err != nil {
+				return err
+			}
+			delta, err := store.Between(*from.Volume(part), *to.Volume(part))
+			if err != nil {
+				return err
+			}
+			defer delta.Close()
+			deltas = append(deltas, delta)
+		}
+		for _, delta := range deltas {
+			written, err := delta.WriteTo(w)
+			if bytes += written; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return bytes, err
+}
+
+// uploadFiles stores what the archive lacks of a bundle. With readBack that includes what is damaged, unless this node has read it lately.
+func (a *Archiver) uploadFiles(ctx context.Context, id app.ID, bundle string, readBack bool) error {
+	if _, err := a.Bundles.Ensure(ctx, bundle, a.Stacks.Replicas(id)); err != nil {
+		return err
+	}
+	for _, digest := range a.Bundles.WithLenders([]string{bundle}) {
+		name, unread := a.lineage.filesPath(digest), readBack && !a.storedFiles.Contains(digest)
+		err := a.lineage.Bucket.Find(ctx, name)
+		if err == nil && unread {
+			err = a.lineage.Bucket.Read(ctx, name, func(io.Reader) error { return nil })
+		}
+		if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
+			err = a.lineage.Bucket.Write(ctx, name, func(w io.Writer) error { return a.Bundles.Export(digest, a.paced(ctx, w)) })
+		}
+		if err != nil {
+			return err
+		} else if unread {
+			a.storedFiles.Add(digest, struct{}{})
+		}
+	}
+	return nil
+}
+
+// paced makes way for wakes.
+func (a *Archiver) paced(ctx context.Context, w io.Writer) io.Writer {
+	return pacedWriter{w, func(bytes int) error { return errors.Join(ctx.Err(), a.Stacks.Pace.Throttle(ctx, "archive", bytes)) }}
+}
+
+type pacedWriter struct {
+	io.Writer
+	await func(bytes int) error
+}
+
+func (p pacedWriter) Write(data []byte) (int, error) {
+	if err := p.await(len(data)); err != nil {
+		return 0, err
+	}
+	return p.Writer.Write(data)
+}
