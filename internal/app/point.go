@@ -35,6 +35,7 @@ const (
 	BeforeRestore Cause = "before restore"
 	BeforeRewind  Cause = "before rewind"
 	AfterRewind   Cause = "after rewind"
+	AtFork        Cause = "fork"
 )
 
 // IsRoutine reports whether nobody has asked for such a point, and it undoes no verb.

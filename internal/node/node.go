@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/front/api"
 	"tidewell/internal/front/metrics"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
@@ -49,6 +50,8 @@ type node struct {
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
 	archiver  *archive.Archiver // may be nil
+	calls     *api.API
+	serving   chan struct{} // closed once calls is set
 }
 
 // Run runs a node until ctx ends, and then hands its stacks over.
@@ -60,7 +63,8 @@ func Run(ctx context.Context, config Config) error {
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	n := &node{
-		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
+		config: config, ctx: running, wired: make(chan struct{}), serving: make(chan struct{}),
+		pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
@@ -94,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.host.Close()
+	defer n.keepStock()()
 	if n.cluster, err = cluster.Start(ctx, n.clusterConfig(key)); err != nil {
 		return ignoreStop(ctx, err)
 	}
@@ -131,7 +136,7 @@ func (n *node) hostOptions() host.Options {
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
-		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
+		SharedDirs: c.Share, AllowedRanges: c.AllowRange, OnPrepared: n.restock,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
 }

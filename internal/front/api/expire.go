@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+const (
+	// A fork that has expired and is still there is tried again after a pause, which doubles.
+	firstExpiryPause, longestExpiryPause = time.Second, 10 * time.Minute
+)
+
+// WatchExpiry destroys a fork of which this node has a replica once its time is up. It may be repeated.
+func (a *API) WatchExpiry(id app.ID) {
+	state, err := a.Stacks.Peek(id)
+	if err != nil || state.Origin.ExpiresUnix == 0 {
+		return
+	} else if _, watched := a.expiring.LoadOrStore(id, true); watched {
+		return
+	}
+	go func() {
+		defer a.expiring.Delete(id)
+		ctx, due := a.Cluster.Context(), time.Unix(state.Origin.ExpiresUnix, 0)
+		for pause := firstExpiryPause; wait.For(ctx, min(max(time.Until(due), pause), longestExpiryPause)); {
+			if _, err := a.Stacks.Peek(id); errors.Is(err, stack.ErrUnknown) {
+				return
+			} else if time.Now().Before(due) {
+				continue
+			}
+			err := a.expire(ctx, id, due)
+			if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
+				a.Logger.Warn("an expired fork was not destroyed", "stack", id, "error", err)
+			}
+			pause = min(2*pause, longestExpiryPause)
+		}
+	}()
+}
+
+// expire goes by the clocks of a quorum, so that a wrong one deletes nothing.
+func (a *API) expire(ctx context.Context, id app.ID, due time.Time) error {
+	if lead, known := a.Stacks.ClockLead(id); !known || time.Since(due) < lead {
+		return errors.New("too few of its replicas say that its time is up")
+	}
+	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
+	defer cancel()
+	return a.destroyApp(ctx, id)
+}
