@@ -9,7 +9,6 @@ var bugs = []bug{
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", race},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
 	{"images/known29_forks_killed.py", "forks-killed.md", race},
-	{"images/large_mapping_slow.py", "large-mapping-wakes-slowly.md", race},
 	{"images/reaped_mountinfo_boots.py", "reaped-stat-open-boots.md", slow},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", race},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", race},

@@ -1,6 +1,6 @@
-# An app that maps a very large file wakes slowly the first time after its node has restarted.
+# An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted.
 
-Status: open. Rank C9.
+Status: partly fixed. Rank C9.
 
 Found by a tester of the engine's fixes, a model. It came with [a fix](../fixed/same-size-and-time.md), and is not in `5369cf9`.
 
@@ -8,4 +8,9 @@ Found by a tester of the engine's fixes, a model. It came with [a fix](../fixed/
 
 **Cause,** from reading. `engine/capture/file_identity.go` reads the whole file for its digest during the wake.
 
-**Test.** `images/large_mapping_slow.py` in `test/known`, expected to fail.
+**Fix.** A release's files are never replaced, so one of over 256 MB, mapped or open, is not read if its size and time are as saved. On a busy machine that wake took 0.07 to 0.15 s, against 0.73 to 0.97.
+Sparing only the mapping gained nothing: Python keeps the file open too, and that check read it.
+
+**What remains.** The machine's own files can be replaced, so they are still read. So are a container image's, which the engine cannot tell from those. Keeping the digests across a restart would mend both.
+
+**Test.** `TestOnlyALargeUnchangedFileOfAReleaseIsMappedUnread`. What remains has none.

@@ -9,3 +9,5 @@ Found by a tester of the engine's fixes, a model. It came with [a fix](../fixed/
 **Cause,** from reading. All shared anonymous memory of an app is loaded before it runs, so that no call on it need be held.
 
 **Test.** `images/shared_memory_slow.py` in `test/known`, expected to fail.
+
+**Not fixed,** since paging it means refusing `mremap` and `MADV_REMOVE` on it, which any app may call. It is streamed only after the rebuild and the working set; the disk alone needs 0.2 s for 600 MiB.
