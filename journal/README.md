@@ -48,7 +48,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have [replaced the shelf](faults-without-convoys.md). |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
-| Memory | [skeleton](design/skeleton.md) | Streaming the pages that pack cuts a large heap's longest chains of faults by two fifths; it has not been timed on a quiet machine. Stands: no, until it is. |
+| Memory | [skeleton](design/skeleton.md) | What the chains in heaps of 512 MB to 2 GB are made of; pages that pack are bought by ranges, and an allocator's chunks whole. Stands: yes. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
 | Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
@@ -156,7 +156,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [reaped-stat-open-boots](bugs/open/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`. | partly fixed |
-| [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file wakes slowly the first time after its node has restarted. | open |
+| [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504 | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | partly fixed |
