@@ -256,3 +256,78 @@ inside the app. The 8 requests had been forwarded; the client gave up on them af
 - It excused a whole outage if a split overlapped its end, and so passed one of 42 s. Now only the time without a quorum is left out.
 - The sabotage tests first ran for a fixed 20 s, and on a busy machine one saw no wake from an image at all. They now run until the violation shows.
 - The test of the shipped binary ran for a fixed 30 s too. On a busy machine one restart of all nodes took most of that, and five kinds of fault never struck. It now runs until each has.
+
+## How each promise is checked
+
+[The guarantees](../../docs/guarantees.md) give the promise that each name stands for.
+
+| Checked as | How |
+|---|---|
+| `durable` | At the end each acknowledged write is sought in its stack, each row's content is verified, and `pg_amcheck` runs. |
+| `linearizable` | Porcupine searches each counter's history for a linearization. |
+| `file-order` | Each synced append lands behind all that had ended before it. |
+| `full-volumes` | One stack fills both its volumes every `--fill-every`, under load, and reads them back. Meanwhile its other calls may fail for lack of space. After 12 fills in a row are cut off, the faults wait for one. |
+| `one-writer` | Each write advances a counter, and no value may be given out twice. |
+| `once` | Each has an ID, which is counted in the app's logs, answers, rows and file. |
+| `refusal` | Its ID is in none of those. |
+| `outcomes` | Anything else is a violation, unless the node that the client called was dead or paused. |
+| `cache-order` | No call finds less than one that ended before it began, and an emptied cache's contents never return. |
+| `cache-kept` | It may be found empty only after a fault. |
+| `cache-durable` | With `--durable-redis` it may never be found empty, and `cache-order` misses none of its writes. |
+| `memory-kept` | The app draws a number when it boots. Within one release it may change only after a fault. |
+| `images` | A serial number in the app's memory never repeats. The app and Redis verify stamped data on each call, and the app that pages it has discarded hold zeros. |
+| `releases` | Each answer names its release. An open WebSocket has the old one's 30 s. |
+| `drains` | Each stack's replicas are listed when the drain returns. |
+| `moves` | That replica is asked for the home when the move returns. |
+| `backups` | It holds a row for each step of each counter, and every write that was acknowledged before. |
+| `points` | With `--rewind-every`, one more app is marked and rewound under writes, and then read in full with `pg_amcheck`. |
+| `names` | Two more apps trade a domain and are destroyed in turn. Every node is then asked who answers. |
+| `schedule-once` | The app logs and stores each call. |
+| `refusal-time` | Timed at the client, and such a 504 counts as late. A request to a node that is paused or losing power is left out. |
+| `takeover` | From the first request that needs the database to the first answer, under every kind of fault. Time with two or more nodes away does not count. An outage that never ends shows under `undisturbed` and `durable` instead. |
+| `undisturbed` | All calls from 10 s after one fault to the start of the next. |
+| `orders` | The same times. |
+| `standby` | Its memory and cache must be as before, if it had been left alone for 6 s and only one fault struck. |
+| `sleeps` | Each visit after a rest of 6 s with no fault in force must get a `Tidewell-Wake`. |
+| `wake-time` | The first request of each wake with no fault in force, drains included. [Performance](../../docs/performance.md) has the storms. |
+| `restarts` | All requests that no other fault touches. |
+| `planned` | All calls that only such steps touch, but for new ones to the stopping node. |
+| `jobs` | With `--varied`, on stacks that nobody else calls. It has 4 s more. |
+| `ends` | Within 15 s, or 10 s after the last of them. |
+| `let-go` | Within 30 s, by its open files before each fault. |
+| `start-time` | By the connections that are refused before its first answer. |
+| `detours` | All calls from 5 s after the cut that no drain or other fault touches. |
+| `schedule-kept` | One that is missed during a fault is counted, but is no violation. |
+
+## What forms one history
+
+The database and the cache are called through every node, by plain requests, WebSockets and the `psql` and `redis` tunnels, and one app also sends
+answers on outbound connections. All of these form one history, so a stale answer shows by whichever way it leaves.
+
+## The faults of a local run
+
+| `--faults` | What happens |
+|---|---|
+| `kill`, `kill-all`, `kill-part`, `restart`, `pause` | SIGKILL for a node, all nodes or one part; SIGTERM; SIGSTOP for a node and its stacks |
+| `partition`, `split`, `one-way`, `cut-link` | Packets are dropped around one node; around two; in one direction; between two |
+| `wipe`, `rollback` | A node starts with an empty folder, or an older copy of it |
+| `power-loss`, `power-loss-all` | The file system is shut down with neither its page cache nor its journal flushed, and peers hear nothing more. Writes that had reached the device stay, flushed or not. |
+| `full-disk` | All free space of a disk is taken, and within 0.1 s any that the node frees |
+| `slow-disk`, `slow-drain` | A disk is capped at 10 MiB/s and one of `--iops` (10 or 200). A synced write takes about 8 operations. `slow-drain` also drains that node, or one time in four another. |
+| `bad-sectors` | A node is killed, and starts with 32 sectors of its logs, volumes and images overwritten. It is drained afterwards. |
+| `drain-kill`, `drain-restart` | One node is drained, and soon afterwards another is killed; or meanwhile another gets SIGTERM |
+| `pause-in-sleep`, `kill-in-sleep` | A node that is saving a stack stands still for 20 s, or dies, while that stack is called |
+| `zone-loss`, `zone-restart` | With `--zones 3`, a zone loses power, or gets SIGTERM |
+| `overload` | An app gets up to eight times what it can answer |
+| `restart-next`, `reboot` | SIGTERM for each node in turn, which ends its `--upgrade-from`; the same for one, after `prepare-reboot` |
+
+A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB in `--dir`: on a tmpfs, other work does not disturb it. Every other node's sleeping stacks are kept out of the page cache.
+
+## The guards that are dropped
+
+| Guard | Must be reported as |
+|---|---|
+| `gate` | `cache-order` |
+| `epoch` | `one-writer` |
+| `fsync` | `linearizable` |
+| `spend` | `images` |
