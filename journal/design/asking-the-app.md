@@ -33,3 +33,12 @@ A 4xx on the health path passes too, as it always has: an app that takes only it
 ## Who gets `ok`
 
 Refusing `--health-path /` would leave `/index.php`. Judging by the answer's type fails too, since Django's `ok` and Rails's `/up` are HTML. So the request decides, and doubt wakes the app. `curl` of a page that is the health path, other than `/`, still gets `ok`.
+
+## The checks in detail
+
+A deploy also follows redirects within the app: up to nine, to the same host or to the same path on another, with `X-Forwarded-Proto: https` once the app asks for that.
+
+Without a health path, a release waits for any answer but a gateway's error to `PROBE /tidewell-probe`, which no route takes, or else to `GET /`. Other boots wait only for the port.
+A later release with new files, or whose answer was a 500, then gets `GET /`. If that gives a 500 or no answer, the current release is booted to compare, and the new one must do no worse.
+
+A `restart` of a version that fails its check as it runs is checked like any other boot. Every check has `User-Agent: Tidewell health check`.

@@ -62,3 +62,24 @@ policy, which are honoured. `appendonly yes` fails because its folder's name is 
 
 The library flattened from the top layer down, by name. A hard link means the content at the time of its layer, which that order cannot know. Layers are now
 applied from the bottom to a tree of inodes. Contents are spooled to a temporary file, so each layer is downloaded once.
+
+## Backups and restores in detail
+
+`database.dump` is one snapshot in `pg_dump`'s custom format, with every row whatever the row security. `data.tar` is taken afterwards, from
+one instant of `/data`: the app is paused while its writes are flushed. A command from `tidewell run` is not, so its files are as a
+power cut would leave them. The folder gets its name only once it is whole. A dump that meets a migration waits for it and begins again, up to ten times.
+Once rows are being read, a change to a schema, or to a type or name that they hold, makes it begin again twice at most, and then fails the backup.
+A backup fails if a restore comes between its parts. A database of many thousands of tables restarts once before its
+first backup, to get more locks. So does one with forced row security that was made before the role `backup` existed, and one whose app has taken every connection, also for a restore.
+
+The node loads the dump into a throwaway database as it is made, so a backup takes about as long as a restore, and an app's backups take turns. If the dump does not load, or a generated column would
+get other values, the backup fails and says why. The usual cause is a function that is wrongly declared `IMMUTABLE`, or a change to the column's type or text search configuration. If the node has no room for the trial, the backup fails too, and its files are kept in `FOLDER.untried-TIME`.
+Settings from `ALTER ROLE`, up to 16 KiB, go in a third file, `role-settings.json`.
+
+A dump does not say which `=` was meant by `JOIN ... USING`, `IS DISTINCT FROM`, `NULLIF`, `CASE` or a comparison of rows, which matters with `citext` and the like. The trial finds a search path that gives each such
+definition the operators that it has now, or fails and names it. These go in `search-paths.json`, up to 256 KiB or about 4,000 exceptions. So restore the folder: a dump alone is loaded under the app's search path.
+
+`restore` builds a new database, of the same major version, and a new `/data` beside the old ones. Meanwhile the app serves, and the old data
+does not count against its disk limit, which is three times as high for that while. The input may pause for 2 minutes, and the load may take a day. Then commands and backups are ended, the app is stopped, both are swapped
+in, and the app boots; requests are [held](../../docs/proxy.md#limits) for that. What it wrote before is replaced. If anything fails or the connection is lost before the swap, nothing has changed. A swap that has begun goes on, and `tidewell logs` shows it. If the node dies, the app next finds both replaced, or neither.
+The name `/data/.tidewell-restore` is the platform's, and no listing shows it. The cache stays as it is; `tidewell redis shop FLUSHALL` clears it.

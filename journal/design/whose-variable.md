@@ -14,3 +14,11 @@ Topic: Data and ownership. A release records which variables came from a file, a
 **Tracked files.** `git ls-files` is asked, and only inside a work tree. If git then fails, so does the deploy: either guess could be wrong in production. go-git would spare the program, but is a large library for one question.
 
 **Other misreadings.** Backticks are now quotes, as in Node's dotenv. `KEY: value` and unclosed quotes were refused already. `${NAME}` and `$(command)` are expanded by some readers and not by others, and expanding shortens passwords, so they stay text and `deploy` names them.
+
+## Names with a dot in an image
+
+| The image has | `deploy` |
+|---|---|
+| A command that starts with a shell like dash, which drops names with a dot, or with a script of that shell, also behind `tini`, `env` or `timeout`. A worker, if `/bin/sh` is such a shell | Refuses such a variable of yours. One that the current release may drop already is only named. |
+| Such a shell or script later in a command, or `npm`, `pnpm` or `yarn`. A shell that the node cannot try | Names each such variable, since it may be dropped. |
+| Such a name in its own `ENV`, and a line for that shell (a `Procfile`, or `CMD` in shell form) | Refuses it, unless the current release drops it too, or each line has `env NAME=VALUE`, which must stand right before the program itself, not before `npm` or a script. Then, and if the image's own script drops it, `deploy` only names it. |
