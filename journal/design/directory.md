@@ -30,3 +30,13 @@ every timeout added a hedge. Two changes:
 
 **The shards are not what limits registering.** 400,000 apps in three minutes is 35 writes a second for each shard, and a group commits over a thousand. On three local nodes an app cost 31 ms of CPU on all of them
 together (one run of 1,000): a quarter to write logs, a sixth to make the replicas' folders, a tenth to send messages. That is 12 s for a machine's 400 apps, so nothing was changed.
+
+## Where shards live, and who calls them
+
+Names, domains, tokens and certificates live in 64 hash shards, each a dormant Raft group. A shard has 3 copies, 5 from 12 nodes and 7 from 100, on the
+nodes that follow its point on the ring. Shards move once nodes have stopped coming and going, and gossip says where they are.
+
+Each node keeps a connection to one copy of each shard. In a large fleet the ring is cut into about √N stretches, and what needs a quorum goes through the first node of the caller's stretch, or around it if it is slow.
+So a shard's leader hears from 64 nodes of 3,000.
+
+Deploys queue on the node that takes them. Those that the queue or a slow shard has no room for get 429, and the client comes back.

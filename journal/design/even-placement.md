@@ -102,3 +102,21 @@ Three nodes on four cores, beside the tester's figures for `193cba1`:
 - Slack in bytes was first added to each node's own level. Small disks then looked full while they were empty, and got too few replicas.
 - The first run on 250 nodes collapsed at 8,200 apps: probes and deploys timed out, and the machine's load passed 2,000. It had one ordinary share of the scheduler, beside other clusters whose nodes each take 32. With eight cores of its own the next had no trouble.
   Hundreds of nodes that are starved together declare each other down. The brake held repair back.
+
+## The rule in detail
+
+Each zone's nodes also form a ring, evenly spaced. A node's **mates** are those beside it there and across from it in other zones. A new stack's three replicas come from the mates and neighbours of a random node,
+or of the one that `deploy --node` names. Separate machines come first, then separate zones, then one that can run the home's images, then the least **load**. That is replicas and bytes for a node's share of its disk, and
+stacks that would wake on it for its share of the cores.
+
+Repair takes first the groups that can spare the fewest votes, then those whose survivors share a machine or zone, then those with the longest log.
+
+| Cause | Who acts | Pace |
+|---|---|---|
+| A voter has been down for `--repair-after`, or is retired | A surviving replica, shards first | Several at once |
+| `tidewell drain NODE` | The node itself. It hands each stack and its images to the new replica, then drops its own. | The same |
+| Two replicas share a machine or zone, and a neighbour offers better | One of the two that is not running the stack, first one without its images | The same |
+| A node that it probes has had a tenth less load for 30 s, and at least 12 replicas, 12 wakes, or 1 GiB (1% of a small disk) less | The fuller node | One sleeping stack at a time |
+
+- Only a drain puts a stack to sleep or ends its commands. If a stack wakes on the node that it was to leave for another cause, the move waits for its next sleep.
+  After ten minutes another replica is dropped instead, or at once if two of the four share a zone or a machine that the rest do not.

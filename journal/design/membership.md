@@ -68,3 +68,14 @@ Once a node is ready it now serves 256. `BenchmarkJoin -nodes 3000` starts the m
 | **16, then 256** | 0.7, 1.0, 1.1 | 27, 20, 19 | 130, 133, 127 |
 
 Both keep about half of the machine busy. Loopback has hidden a collapse before, so this does not stand for a run on many machines.
+
+## Probes in detail
+
+Nodes stand on a ring in the order of their random IDs. Each probes its **neighbours**, which are four on each side and a few more if those add a machine or zone.
+Less often it probes its [mates](../../docs/cluster.md#placement), and three shortcuts across the ring that spread news. So a node's idle work does not grow with the fleet.
+
+Three missed probes, 3 s apart, make a node `down`. The news floods to everyone, and a node that hears it of itself denies it. A node that reaches
+less than a third of its neighbours declares nobody down. The list only guides placement and repair; no promise rests on it.
+A node whose probes take over 100 ms, and four times as long as its neighbours', for 15 s calls itself `slow`. It then leads no shard, is no gateway, and is the last to be asked or given a new stack. Awake stacks stay on it until you `move` them.
+
+A node shakes hands with only so many newcomers at once, and the rest come back after a growing, random time. Seeds and members always pass.
