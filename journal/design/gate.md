@@ -70,3 +70,16 @@ The parent of `13f874f` has the other variant alone.
   the gateway tells the app anything, resets included, and one that is missed is a stale read.
 - **The entry's vote.** An entry that is a replica could confirm the epoch in the request that it forwards, for no round trip at all.
   Only in a cluster of three is the entry always a replica.
+
+## When a round begins
+
+The round of confirmation always begins after the last input that
+the output could depend on, so a read sees every write that was acknowledged before the read was sent.
+
+| Output | Its round begins |
+|---|---|
+| The first 250 ms of the response to a lone request | When the request is sent to the app, so it overlaps with the handler |
+| All other | After the output was read from the app. Outputs that wait together share a round. |
+
+A request is lone if its body is at most 32 KiB, it asks for no upgrade, no other request, tunnel or command is in the stack until its
+answer, and the stack has opened no outbound connection and sent no DNS query since it woke.

@@ -85,3 +85,13 @@ On a quiet machine of 32 vCPUs, `--quick` with its flood of 20 s, three runs eac
 | Normal after 10x | 5.0, 5.0, 5.0 s | 0.01, 0.15, 0 s |
 | Neighbours' p99 at 2x | 226, 144, 130 ms | 140, 174, 190 ms |
 | At 10x | 136, 114, 135 ms | 124, 151, 127 ms |
+
+## The rules in detail
+
+| The home sees | It does |
+|---|---|
+| Requests pile up, even the fastest answers get slower, and a second's work is waiting | Lets in only as many as keep the app busy, about 0.2 s of work for a quick one, and holds the rest |
+| The same, but answers lose under a third of a second each second, as when an upstream slows | Nothing, until they take 5 s or clients leave. It lifts a limit that makes them no faster |
+| After 2.5 s, fewer come than are answered, or under 1.8 times as many and the queue has grown by less than 4 s | Sends the held ones on: it was a burst |
+| After 2.5 s, more than that | Answers the excess with `503`, half a second late, so that clients who retry at once do not spin |
+| 1,000 requests have waited for a minute, and none was answered | Sends one a second, and refuses the rest, until the app answers any |

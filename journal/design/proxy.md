@@ -136,3 +136,11 @@ with the old code the stacks' counters showed no overflow and no repeated SYN in
 - Bodies of up to 32 KiB are held, so a request that one home turns away can be offered to the next. That is what lets a node shut down
   without refusing POSTs.
 - The TLS stream to a likely home is dialled while the wake runs. With the app's entry cached, the lookup took 0.02 ms at p50 over 30 wakes.
+
+## When a request leaves the entry
+
+A request leaves the entry only once its app is running, so a home that dies before that costs it a takeover and no error. The entry
+pings the home before each request, unless the app has answered within the last round trip. After a pause of 0.5 s the home must say that the app runs. A body of over 32 KiB is sent once the home has let its request in.
+
+A home whose app has stopped meanwhile hands the request back, unless it has such a body, which waits there. If a home dies after a request was sent to
+it, the entry cannot tell whether the app got the request, and answers `502`.

@@ -68,3 +68,15 @@ programs and database files were in the page cache. The nodes shared an otherwis
 Most of Redmine's wait is its own work. Restoring it takes about 40 ms, and its page view takes about 115 ms with no sleep. Its very first wake,
 whose request also compiles the templates, takes about 590 ms. So it has little margin on a slower machine: where that page view takes 200 ms,
 p99 lies around the target. Its [working set](../../docs/images.md#the-working-set) is over 100 MB.
+
+## The proxy beside nginx
+
+`scripts/bench-proxy 2 3` runs `wrk` against an awake app through nginx, through the app's home, and through another node, in turns.
+[Today's code is slower](../../docs/performance.md#todays-code) than these medians of three 2 s runs of `a16f3c1`, with all three nodes, the app and `wrk` on one guest of 8 vCPUs (AMD EPYC, Linux 6.18). Runs of
+the same case differed by up to a quarter, and nginx's with one connection by more. Small responses are 1 KiB.
+
+| App and load | nginx | Through the home | Through another node |
+|---|---|---|---|
+| Node, 64 connections | 34,400 requests/s | 31,100 (0.90×) | 22,100 (0.64×) |
+| nginx as the app, 64 connections | 114,800 requests/s | 38,200 (0.33×) | 22,400 (0.20×) |
+| Node, one connection, p50 | 0.18 ms | 0.33 ms | 0.47 ms |
