@@ -34,3 +34,19 @@ can exceed the handler's time: 781 ms of faults in 378 ms was seen on a crowded 
 A request to a hung node never failed, and the refresh loop waited for it. Each section now refreshes by itself with a time limit, and the age ticks
 apart from them. Refreshes patch the page by key instead of replacing it, which keeps selection, focus and scrolling. That is 30 lines; a library would have
 needed vendoring, as the page has no build step.
+
+## Reading the dashboard
+
+Open any node's API address in a browser and enter the cluster's token. The page lists nodes, and apps by name or state. An app's panel
+has why it is awake or failing, its workers, its last wake and its last log lines. Looking wakes nothing. The header gives the age of the oldest data on
+the page, and a section that could not be refreshed turns grey.
+
+Recent wakes are sampled from up to 16 nodes, each of which remembers its last 256. A wake ends at the first response's header, or when
+its tunnel opens or its command starts. One that gets no such answer is red, says why, and is left out of the median.
+
+| Row of a waterfall | Time |
+|---|---|
+| `claim` | For a quorum to give this node the stack |
+| `app`, `db`, `cache` | Until the part ran. Solid while it was rebuilt or booted, pale while it waited, mostly to be needed. |
+| `handler` | From then until the app answered, with its waits for pages, the database and the cache |
+| `… faults` | The number of page faults, and the node's time on them. This is a sum, drawn from when the part ran. |
