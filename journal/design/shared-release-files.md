@@ -51,3 +51,8 @@ Half of the processor time compares files, and a quarter makes links.
 
 **Costs.** A damaged file is damaged in every release that has it, until each is checked.
 Images are not shared yet, since packing a tree would turn their own hard links into copies.
+
+## What a redeploy costs
+
+A release stores only the files that differ from the one before. The others, and its runtime, are shared, and keep their earlier times. So it is for an uploaded folder of 16 MiB or more from its third release on, but not for an image.
+With 12,800 files, a redeploy that changes one takes 13 MB more on each node, and 5.1 to 6.4 s with its boot (four runs, three nodes on one busy machine).
