@@ -37,3 +37,20 @@ That batch passed after the fix; the others were not run again. For each of the 
 
 That build has one thread, [or it would crash](../bugs/fixed/due-timers-crash-race-detector.md), and took 4.6 minutes. Fewer or shorter seeds would have weakened it.
 `TestMain` now gives each test a process, on a third of the cores, the long ones first. With one for each test it took 148 s on a busy machine, so the three slowest have two: 80 s, with the exact build cached.
+
+## What the simulation covers
+
+`go test ./internal/lab/sim` runs the production code on a simulated clock, network and disk. Each seed is 30 s of faults: lost,
+repeated, late and reordered messages, one-way partitions, pauses, kills, power loss of one node or all, slow, full and failing
+disks, and logs damaged after a kill or a power loss. Then all heals, a write must succeed within a minute, and the group must go silent with equal replicas.
+
+| Test | Production code | Checks |
+|---|---|---|
+| `TestLog` | The groups, with replicas moving, growing and shrinking | No acknowledged record is lost or moved, no refused one appears, no read is stale |
+| `TestDirectory` | Also a directory shard and its request handler | The same, for racing conditional writes that are repeated on other replicas |
+| `TestLedger` | Also the ledger, its ordered writer and the volume's store | The same, for owners that seize a stack from each other |
+| `TestLifeCycle` | Also the stack manager and the peer transport, with fake parts | The same; no image runs twice, and the cache never goes back |
+| `TestPlannedSteps`, `TestPlannedStepsUnderFaults` | Also deploys, commands, moves, drains, renewals and short memory, for 3 minutes | The same; nothing runs on a node that has handed over, and calls end in time. With no fault the cache is kept, no request is broken off, and each visit gets its grace |
+| `TestRecovery`, `TestRecoveryOfALifeCycle` | The ledger and the life cycle, with two voters destroyed and `recover` ordered under further faults | The same, except for writes that the survivor had not stored |
+| `TestForks` | The groups, with a disk that goes back in time | The members agree again, and each acknowledged record is served or kept. In the other tests, no node reports a fork |
+| `TestAnExactBuild` | | Seeds of the life cycle replay. The tests fail without the log's sync, the epoch check, the gate, the spending of images, the comparison of histories, the bearing of a stall, or any of three guards of a hand-over |

@@ -62,3 +62,26 @@ may have forgotten its votes. It is silent until it has a copy from a leader tha
 **Bytes in flight.** A leader first kept up to 16 MiB in flight for each follower, all of which the transport may have to queue.
 With 4 MiB, commits of 1 MiB on loopback ran at 268 and 280 MB/s against 247 and 268 (alternating runs), so it is now 4 MiB.
 This was not measured over a long round trip, where it caps a group at 4 MiB for each round trip and sync.
+
+## Leading, unloading and members that were away
+
+Nothing campaigns on a timeout. A replica runs for leader when it is asked to, and deposes whoever led. One that lacks a few
+entries has the replica that is ahead lead for a moment and fill its log. One that needs a copy or a diff names that replica instead.
+A leader that has rested resumes its term, if nobody has led since. It remembers that in memory only, so after a restart it is elected again.
+
+A replica unloads after a few seconds without work, or longer while its leader is in use. First it checkpoints its state and cuts its log, as a busy one does
+from time to time, and once 32 MiB of a volume has been deleted, which gives the disk that room back. A tail of older entries stays, for a member that lacks them.
+
+A node lists the groups that may differ between their members: those that were just made, destroyed, changed or damaged, those
+that unloaded with a straggler, and all of them once after it or another of their members starts. It compares each with the other members
+until they agree. With an empty list it has no timer.
+
+| A member missed | What happens |
+|---|---|
+| Entries | The most advanced replica leads and sends them, a diff or a copy |
+| The group's creation | It fetches a copy |
+| Its own replacement | It deletes its replica once a quorum of the new voters knows of the change, and one of them is whole |
+| A rollback of another's disk | Logs list their last 256 leaders, and messages name the latest. A replica whose list differs is [set aside](../../docs/cluster.md#forked-histories), never patched or deleted. |
+| The group's destruction | It deletes its replica. An empty `ID@destroyed.DAY` file stays on each member, until its first start after 30 days. |
+
+A replica is replaced through a learner and joint consensus. Groups of one or two voters work, and grow the same way.

@@ -80,3 +80,25 @@ the same case differed by up to a quarter, and nginx's with one connection by mo
 | Node, 64 connections | 34,400 requests/s | 31,100 (0.90×) | 22,100 (0.64×) |
 | nginx as the app, 64 connections | 114,800 requests/s | 38,200 (0.33×) | 22,400 (0.20×) |
 | Node, one connection, p50 | 0.18 ms | 0.33 ms | 0.47 ms |
+
+## The log alone
+
+    go test ./internal/store/group -run '^$' -bench 'Commit|Confirm|BareSync' -benchtime 1500x
+    go test ./internal/stack/ledger -run '^$' -bench Cycle -benchtime 150x
+    go test ./internal/store/group -run '^$' -bench 'Found|Start' -benchtime 2x
+
+Three hosts in one process share one virtual disk, and talk over TLS on loopback. The machine has 32 AMD EPYC vCPUs and
+runs nothing else. Each figure is the median of three runs: the claim's as of `2ef38ad`, the others as of `7dbf7fa`.
+
+| Operation | p50 | p99 | Rate |
+|---|---|---|---|
+| A stack's claim, with its files in the page cache: load, resume and one commit | 1.6 ms | | |
+| Commit of 8 KiB, one caller | 0.71 ms | 2.3 ms | 1,300/s |
+| One bare write and sync of 8 KiB, for comparison | 0.20 ms | 0.34 ms | |
+| Commit of 8 KiB, 16 callers | 2.8 ms | 7.0 ms | 5,200/s |
+| Commit of 1 MiB, 8 callers | 31 ms | 78 ms | 250 MB/s |
+| `Confirm`, one caller | 0.11 ms | 0.29 ms | 8,200/s |
+| `Confirm`, 64 callers | 0.75 ms | 2.1 ms | 77,000/s |
+
+The state machine in these benchmarks stores next to nothing. Making 256 groups of one voter takes 0.16 s. Starting a host with 400
+replicas takes 1 ms, since it only lists its folder.
