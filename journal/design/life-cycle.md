@@ -96,3 +96,13 @@ It served two other ends: open streams ended, and an owner whose own disk was at
 - An eviction's [cutoff](../bugs/fixed/stop-outlasts-grace.md) does not shorten the clean stop of a part that cannot be captured, which comes after it.
 - A renewal that evicts is tried once, and fails beside any verb.
 - A sleep for memory skips a stack that its idle timer has found busy.
+
+## Kinds of visit
+
+| Visit | Puts sleep off | Grace in an eviction | Excludes |
+|---|---|---|---|
+| Request | Yes | 10 s | |
+| Health check | No | 10 s | |
+| Stream: a WebSocket, event stream or tunnel | Yes | 10 s; none if it began during the eviction | |
+| Command, backup or other verb | Yes | 30 s. A renewal gives way instead | |
+| Deploy, restore or rewind | Yes | The same | Another of its kind |
