@@ -82,3 +82,15 @@ Its slowest answer took 37 to 46 ms instead of 10 to 36, and a sleep straight af
 - So does a part that had no request at all. Ranking its pages by what they hold was not tried.
 - A transparent huge page has one mark, so such memory is left out. Where they are on for all memory, large heaps learn from faults as before. That was not measured.
 - A processor does not mark a page again while it has the address cached. Few pages were missed for that, so nothing flushes it.
+
+## How a survey works
+
+A survey finds the pages that a booted tree has touched since its marks were cleared through `/proc/PID/clear_refs`. They become its
+[first working set](../../docs/images.md#the-first-working-set). Linux counts marked pages only by mapping, so the tree is frozen, and each process:
+
+1. Cuts the mappings that were touched in part into pieces, by giving every other piece `MADV_DONTDUMP`.
+2. Waits while the node reads the counts in `smaps`.
+3. Takes the advice back, which joins the pieces again.
+
+A few such rounds narrow the pieces down to single pages. A tree that could not be saved for its
+threads' state, such as a seccomp filter of its own, is not surveyed, and one near its memory limit is not cut up.
