@@ -102,3 +102,17 @@ runs nothing else. Each figure is the median of three runs: the claim's as of `2
 
 The state machine in these benchmarks stores next to nothing. Making 256 groups of one voter takes 0.16 s. Starting a host with 400
 replicas takes 1 ms, since it only lists its folder.
+
+## The volume alone
+
+`go test ./internal/store/volume -run - -bench .` times the file system alone, with a log that commits at once. One run of `a5ddc41`, and of `6716c88` for the last two rows, on a quiet guest
+with 32 vCPUs (AMD EPYC). [Performance](../../docs/performance.md) has PostgreSQL on the whole system.
+
+| Operation | Result |
+|---|---|
+| Open a replica and mount it, from a cold page cache | 0.5 ms |
+| Then what a new PostgreSQL backend opens and reads, and one commit | 0.95 ms |
+| Flush, unmount and checkpoint after that | 3.0 ms |
+| Write 8 KiB and `fdatasync` | 0.17 ms |
+| Write 64 MiB and `fsync` | 590 to 810 MB/s (three runs, busy guest) |
+| Append 100 bytes | 36 to 84 µs (the same) |
