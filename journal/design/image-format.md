@@ -89,3 +89,29 @@ a heap that has changed all over keeps one extent for each page, 6 MB of manifes
 It costs what its bytes cost: 0.2 to 0.5 MB for the reference stack's parts, and 3.1 MB for Redmine, two thirds of that its working set's list. A wake, a sleep and its copy open or read each
 about seven times, which was 3 ms of CPU for a whole reference stack. Listing the working set allocated as much again as the file, and now allocates once. A flag that lets compaction skip
 its look at the blocks would save about 1.5 ms more; it was not worth a change of format.
+
+## The files in detail
+
+Each part has a folder, `images/STACK/PART/` in the node's directory. Images hold an app's secrets, so folders have
+mode 0700 and files 0600. They are not encrypted. All reads and writes bypass the page cache.
+
+| File | Holds |
+|---|---|
+| `NAME.image` | The manifest: process state, which block holds each page, the working set, and where the blocks lie |
+| `FILE.hot` | The working set's blocks, in the order in which a wake wants them. There are two: a base that later images share, and a delta |
+| `LAYER.layer` | Up to 32,768 blocks, in the order of memory. A block is a packed page and its checksum. Later images share the layer |
+
+The seal in the stack's log holds a digest of the manifest's content, so an older or foreign image never matches.
+The digest leaves out where blocks lie: compaction and standby copies keep the same seal. Pages of zeros are not
+stored, and a page that forked processes have in common is stored once in the layers. The byte layout is in the package comment.
+
+**The working set's files.** A sleep writes a delta with what the base lacks. It writes a new base once the old one has wasted as much as that costs.
+A page of the working set that changes goes into the delta alone, and reaches a layer only when it leaves the set. Pages are packed word by word,
+which shrinks objects about as well as S2 and unpacks several times as fast. Text is packed, with S2, only on a slow disk.
+
+**Clean-up.** After a seal, older images are deleted. Compaction then rewrites the sparsest layers until about a tenth of the blocks are dead, and merges small ones.
+It writes in the order of memory, so pages that saves have scattered rejoin their neighbours. It gives up if the stack wakes; if that keeps happening, a save does the work itself.
+
+**Standby copies.** The receiver gets the manifest and asks for the blocks that it lacks. They travel packed, except to a node of an earlier release.
+It keeps its own base and compacts on its own. The app's image is sent last, so a copy that is cut short never wakes the app beside a database that boots.
+When a stack's replicas change, those that have its images see to it that two still do. A copy that fails is made up for within 10 minutes.

@@ -82,3 +82,17 @@ Two more mistakes showed in those runs.
 - The pager was told a fault's whole time, queue included. Faults then seemed dear and bytes cheap, and the median wake read 76 MB where it had read 28. Reading ahead only hands that queue to other stacks. Without it, 35 to 42 MB.
 
 Holding later requests behind older wakes, so that wakes finish one after another, was weighed and not built. A node sees only its own third of a machine's wakes, and the last of a burst ends no sooner.
+
+## Estimates and queues
+
+**What it knows.** The disk's speed comes from the reads and writes that it completes. The kernel says for what share of the time threads wait for a processor.
+A brief wait for the disk counts against the processors to that extent, so a node that is short of them does not blame its disk.
+
+**Who goes first.** The log and the volumes never queue. The disk gets a little work at a time from each of two queues:
+
+| Queue | In this order |
+|---|---|
+| Faults | The stack whose request has waited longest |
+| The rest | Working sets; reading ahead; boots, and hand-overs that requests wait for; saves, copies and compaction |
+
+One stack for each core is rebuilt or booted at a time. While other stacks wake or fault, saves and copies get a small share of the disk and the processors.
