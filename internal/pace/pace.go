@@ -16,6 +16,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tidewell/internal/wait"
 )
 
@@ -45,6 +47,8 @@ type Options struct {
 	Pressure func() float64
 	// Dir, if set, is on the disk that stacks write to.
 	Dir string
+	// Probe makes one small synced write. The default does so in Dir.
+	Probe func() error
 }
 
 // Scheduler is one node's queue for disk and memory. It runs no goroutine or timer while idle.
@@ -56,6 +60,8 @@ type Scheduler struct {
 	loads      loads
 	freeMemory func() (free, total int64)
 	dir        string
+	probe      func() error // may be nil
+	probing    singleflight.Group
 }
 
 // New returns an idle Scheduler.
@@ -68,6 +74,9 @@ func New(opts Options) *Scheduler {
 	}
 	if opts.Pressure == nil {
 		opts.Pressure = (&pressureGauge{root: "/"}).read
+	}
+	if opts.Probe == nil && opts.Dir != "" {
+		opts.Probe = func() error { return syncOneBlock(opts.Dir) }
 	}
 	return &Scheduler{
 		jobs: map[Class]*jobQueue{
@@ -83,6 +92,7 @@ func New(opts Options) *Scheduler {
 		loads:      loads{booked: map[*Booking]bool{}},
 		freeMemory: opts.FreeMemory,
 		dir:        opts.Dir,
+		probe:      opts.Probe,
 	}
 }
 

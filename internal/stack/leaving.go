@@ -94,7 +94,7 @@ func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.T
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer m.Pace.Hurry(string(id))()
-	defer m.onceOutpaced(ctx, home.Sealing, asked, m.otherReplicas(id), func() {
+	defer m.onceSleepOutpaced(ctx, id, asked, func() {
 		giveUp()
 		m.tell(id, life.CopyOutpaced{}) // the same ask may come by again
 	})()
@@ -133,9 +133,12 @@ func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) 
 
 func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (bool, error) {
 	if s := m.session(id); s != nil {
-		return s.view().Evicting && s.hasHadApp() && s.Tenure().Confirm(ctx) == nil, nil
-	}
-	if phase := m.phase(id); phase != life.Copying && (phase != life.Away || !m.Keeper.IsCopying(id)) {
+		if !s.view().Evicting || !s.hasHadApp() {
+			return false, nil
+		} else if s.Tenure().Confirm(ctx) == nil { // else its own seal may have ended the tenure
+			return true, nil
+		}
+	} else if phase := m.phase(id); phase != life.Copying && (phase != life.Away || !m.Keeper.IsCopying(id)) {
 		return false, nil
 	}
 	state, err := m.Confirmed(ctx, id)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/wait"
@@ -15,6 +16,8 @@ import (
 const (
 	diskDelayCall = "stack.disk-delay"
 	compareEvery  = 100 * time.Millisecond
+	// lossesInARow outlast a good disk's probe, which ends the memory of one hitch.
+	lossesInARow = 4
 	// Samples of a serving stack are counted, not timed, so that a node which was only paused gives nothing up.
 	sampleGap, lagPoll = 250 * time.Millisecond, 5 * time.Millisecond
 	// slowDiskMemory is how long the disk is known to be slow after a stack has left it.
@@ -23,29 +26,72 @@ const (
 
 var errOutpaced = errors.New("this node's disk is far slower than those of the other replicas")
 
-// onceOutpaced calls giveWay as soon as a request that has waited since asked should go to one of the others.
-func (m *Manager) onceOutpaced(ctx context.Context, stake home.Stake, asked time.Time, others []peer.ID, giveWay func()) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(time.Until(asked.Add(stake.Patience())), func() {
+// onceClaimOutpaced calls giveWay as soon as a claim that began then should be left to the standby.
+func (m *Manager) onceClaimOutpaced(ctx context.Context, began time.Time, standby peer.ID, giveWay func()) (stop func()) {
+	return watchFrom(ctx, began.Add(home.Claiming.Patience()), func(ctx context.Context) {
 		for ok := true; ok; ok = wait.For(ctx, compareEvery) {
-			if m.anyBeats(ctx, others, home.Signs{Stake: stake, Delay: m.Pace.DiskDelay(), Waited: time.Since(asked)}.ToBeat()) {
+			now := home.Signs{Stake: home.Claiming, Delay: m.Pace.DiskDelay(), Waited: time.Since(began)}
+			if m.anyBeats(ctx, []peer.ID{standby}, diskQuestion{}, now.ToBeat()) {
 				giveWay()
 				return
 			}
 		}
 	})
+}
+
+// onceSleepOutpaced calls giveWay once a request that has waited since asked, for a save or a copy, should go elsewhere.
+// That loses the images, so every disk is tried anew, and the processors must be ruled out.
+func (m *Manager) onceSleepOutpaced(ctx context.Context, id app.ID, asked time.Time, giveWay func()) (stop func()) {
+	return watchFrom(ctx, asked.Add(home.Sealing.Patience()/2), func(ctx context.Context) {
+		now := home.Signs{Stake: home.Sealing}
+		for losses := 0; losses < lossesInARow; {
+			if now.Starved = max(now.Starved, oversleep(ctx, compareEvery)); ctx.Err() != nil {
+				return
+			}
+			now.Pressure, now.Delay, now.Waited = max(now.Pressure, m.Pace.Prices().Pressure), m.Pace.DiskDelay(), time.Since(asked)
+			if now.SlowerThan() > 0 {
+				go func() { _, _ = m.Pace.ProbedDiskDelay(ctx) }() // it may hang, and counts meanwhile
+			}
+			if losses++; !m.anyBeats(ctx, m.otherReplicas(id), diskQuestion{Probe: true}, now.ToBeat()) {
+				losses = 0
+			}
+		}
+		m.Logger.Warn("a request stopped waiting for the images", "stack", id, "error", errOutpaced, "delay", now.Delay, "starved", now.Starved, "pressure", now.Pressure)
+		giveWay()
+	})
+}
+
+// watchFrom runs watch from that time on, and costs no goroutine until then.
+func watchFrom(ctx context.Context, from time.Time, watch func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(time.Until(from), func() { watch(ctx) })
 	return func() { timer.Stop(); cancel() }
 }
 
+// oversleep waits for d, and returns how much longer that took.
+func oversleep(ctx context.Context, d time.Duration) time.Duration {
+	due := time.Now().Add(d)
+	wait.For(ctx, d)
+	return time.Since(due)
+}
+
+// diskQuestion asks for a node's disk delay.
+type diskQuestion struct {
+	Probe bool `cbor:"1,keyasint,omitempty"`
+}
+
 // anyBeats reports whether the disk of one of the nodes has less than that delay.
-func (m *Manager) anyBeats(ctx context.Context, nodes []peer.ID, limit time.Duration) bool {
+func (m *Manager) anyBeats(ctx context.Context, nodes []peer.ID, q diskQuestion, limit time.Duration) bool {
 	return limit > 0 && peer.FirstToAgree(ctx, nodes, home.PatienceAsleep, func(ctx context.Context, node peer.ID) bool {
-		delay, err := peer.Call[time.Duration](ctx, m.Peers, node, diskDelayCall, struct{}{})
+		delay, err := peer.Call[time.Duration](ctx, m.Peers, node, diskDelayCall, q)
 		return err == nil && delay < limit
 	}) != 0
 }
 
-func (m *Manager) serveDiskDelay(context.Context, peer.ID, struct{}) (time.Duration, error) {
+func (m *Manager) serveDiskDelay(ctx context.Context, _ peer.ID, q diskQuestion) (time.Duration, error) {
+	if q.Probe {
+		return m.Pace.ProbedDiskDelay(ctx)
+	}
 	return m.Pace.DiskDelay(), nil
 }
 
@@ -68,12 +114,12 @@ func (s *session) watchDisk() {
 			Waiting: demand.Waiting, Refused: demand.Refused, KnownSlow: m.wasOutpacedLately(),
 		}
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
-			now.Delay = m.Pace.DiskDelay()
+			now.Delay, now.Pressure = m.Pace.DiskDelay(), m.Pace.Prices().Pressure
 		}
 		if s.disk.probes.due(s) || now.SlowerThan() > 0 {
 			log.Probe()
 		}
-		if !history.othersCommit() || !m.anyBeats(s.Context(), m.otherReplicas(s.ID), now.SlowerThan()) {
+		if !history.othersCommit() || !m.anyBeats(s.Context(), m.otherReplicas(s.ID), diskQuestion{}, now.SlowerThan()) {
 			if waited = max(waited-2*sampleGap, 0); waited == 0 {
 				return
 			}
@@ -151,9 +197,7 @@ func (p *progress) sample(ctx context.Context, read func() (stored, committed ui
 }
 
 func (p *progress) pause(ctx context.Context, d time.Duration) {
-	due := time.Now().Add(d)
-	wait.For(ctx, d)
-	p.starved = max(p.starved, time.Since(due))
+	p.starved = max(p.starved, oversleep(ctx, d))
 }
 
 func (p *progress) othersCommit() bool { return p.commitsStill <= 2 }

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
-	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/store/group"
@@ -22,7 +20,7 @@ func (s *session) claim() error {
 	ctx, cancel := context.WithTimeout(s.Context(), claimTimeout)
 	defer cancel()
 	if standby := m.Keeper.StandbyOf(s.ID, s.Before); standby != 0 && len(s.Likely) > 0 {
-		defer m.onceOutpaced(ctx, home.Claiming, s.Began, []peer.ID{standby}, cancel)()
+		defer m.onceClaimOutpaced(ctx, s.Began, standby, cancel)()
 	}
 	switch err := s.Claim(ctx, m.Groups, m.self); {
 	case errors.Is(err, ledger.ErrOutdated):

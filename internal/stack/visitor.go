@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell/internal/failpoint"
-	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/wait"
@@ -80,7 +79,7 @@ func (v *visitor) await(ctx context.Context, asked time.Time, answer life.Answer
 			failpoint.Hit("request.meets-sleep")
 		}
 		if seen != life.AwaitSleep && answer.Verdict == life.AwaitSleep {
-			defer m.onceOutpaced(ctx, home.Sealing, asked, m.otherReplicas(v.ID), func() {
+			defer m.onceSleepOutpaced(ctx, v.ID, asked, func() {
 				giveUp(errOutpaced)
 				v.end(errOutpaced)
 			})()

@@ -18,6 +18,7 @@ import (
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
+	"tidewell/internal/wait"
 )
 
 // TestLifeCycle wakes, uses and puts to sleep one stack of fake parts, through any node.
@@ -81,10 +82,12 @@ type lifeCycleRun struct {
 	*run
 	*history
 	images      images
-	calm        bool           // there will be no fault
-	servedValue atomic.Int64   // the newest that has left the cache
-	swamped     [5]atomic.Bool // by node
-	short       [5]atomic.Bool // of memory, so that it puts stacks to sleep but refuses none
+	calm        bool            // there will be no fault
+	servedValue atomic.Int64    // the newest that has left the cache
+	swamped     [5]atomic.Bool  // by node
+	short       [5]atomic.Bool  // of memory, so that it puts stacks to sleep but refuses none
+	starved     [5]atomic.Bool  // of processor time
+	probeTime   [5]atomic.Int64 // of each disk, as a time.Duration
 }
 
 func managerOf(p *sim.Process) *stack.Manager {
@@ -137,7 +140,15 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 	parts := &runner{Process: p, world: l.world, dice: l.world.Dice("parts", p.ID, time.Now()), images: &l.images}
 	manager := stack.New(stack.Options{
 		Peers: peers, Groups: p.Groups, Ledgers: ledgersOf(p), Runner: parts, Bundles: parts, Standby: parts, Logger: p.Logger,
-		Pace: pace.New(pace.Options{Pressure: func() float64 { return 0 }, FreeMemory: func() (free, total int64) {
+		Pace: pace.New(pace.Options{Probe: func() error {
+			wait.For(p.Ctx, time.Duration(l.probeTime[p.ID].Load()))
+			return nil
+		}, Pressure: func() float64 {
+			if l.starved[p.ID].Load() {
+				return 0.5
+			}
+			return 0
+		}, FreeMemory: func() (free, total int64) {
 			if l.swamped[p.ID].Load() {
 				return 0, 1 << 30
 			} else if l.short[p.ID].Load() {

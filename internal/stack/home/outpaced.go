@@ -40,7 +40,10 @@ const (
 	slowCommit = 15 * time.Millisecond
 	// A node that waits this long for a processor lags whatever its disk does, by up to so many such waits.
 	starvation, waitsPerStep = 50 * time.Millisecond, 10
-	anyDelay                 = time.Duration(math.MaxInt64)
+	// starvedDelay is what a good disk's delay can seem to be when the processors are never free: the threads
+	// that do its work wait for them, and those of a save or a copy wait far longer than a timer does.
+	starvedDelay = 8 * time.Second
+	anyDelay     = time.Duration(math.MaxInt64)
 )
 
 // Patience is how long requests must have waited before the stack moves.
@@ -52,10 +55,13 @@ type Signs struct {
 	Delay  time.Duration // that this node is expected to add to a wake
 	Waited time.Duration // by requests, for this node, so far
 
+	// These two are known only where a move would cost a boot.
+	Starved  time.Duration // the longest that this node has lately waited for a processor
+	Pressure float64       // the share of the time in which the machine's threads have
+
 	// The rest is known only of a stack that serves.
 	Lag       time.Duration // of each commit here, behind the other replicas
 	Stalled   time.Duration // the age of the read that it waits for
-	Starved   time.Duration // the longest that this node has lately waited for a processor
 	Waiting   int           // requests
 	Refused   bool          // more would wait, were they not turned away
 	KnownSlow bool          // another stack has just left this disk, so a crowd need not prove it again
@@ -63,7 +69,7 @@ type Signs struct {
 
 // SlowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
 func (s Signs) SlowerThan() time.Duration {
-	switch t, delay := bars[s.Stake], max(s.Delay, s.Stalled); {
+	switch t, delay := bars[s.Stake], max(s.Delay-time.Duration(s.Pressure*float64(starvedDelay)), s.Stalled); {
 	case s.Starved >= starvation && max(s.Lag, delay) < waitsPerStep*s.Starved: // a boot would only add to the load
 	case s.Lag >= slowCommit: // the log has made the comparison
 		return anyDelay
