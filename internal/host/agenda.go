@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"math"
 	"net"
 	"os"
 	"path"
@@ -32,10 +33,10 @@ const (
 
 // agenda is the work that an app has in hand or ahead, by its own word and by its queues.
 type agenda struct {
-	held, job string                  // why it must stay awake
-	wakes     []time.Time             // when it must be awake
-	holds     map[int64]time.Duration // as in Sealed
+	held, job string      // why it must stay awake
+	wakes     []time.Time // when it must be awake
 
+	wishes
 	wishesRead bool
 }
 
@@ -135,7 +136,7 @@ func (a *agenda) addWishes(proc *process) {
 			a.holds[named.UnixMilli()] = time.Until(at)
 			a.held = "the app holds sleep off until " + at.UTC().Format(time.RFC3339)
 		default:
-			a.wakes = append(a.wakes, at)
+			a.wakes, a.wakeMilli = append(a.wakes, at), min(cmp.Or(a.wakeMilli, math.MaxInt64), at.UnixMilli())
 		}
 	}
 }
@@ -179,7 +180,7 @@ func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	web := in.Parts()[app.Web] // first, as the wishes of an app that comes up later are not read
 	a, soon := in.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
 	in.mu.Lock()
-	in.holds = a.holds
+	in.wishes = a.wishes
 	in.mu.Unlock()
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
 		a.wakes = append(a.wakes, soon)
@@ -203,8 +204,10 @@ func (in *Instance) wakeStands(at time.Time, web PartStatus, wishesRead bool) bo
 	hasRun := web.State == app.Awake && in.hadTimeSince(web.Ready)
 	switch {
 	case time.Until(at) > 0:
-		stopping := in.spec.Renewing != nil && in.spec.Renewing() // it may have been woken only for that
-		return !hasRun || web.Origin != FromImage || !wishesRead || stopping
+		stopping := in.spec.Renewing != nil && in.spec.Renewing()                             // it may have been woken only for that
+		hadFile := at.Sub(time.UnixMilli(in.spec.Sealed.WishedWakeMilli)).Abs() < time.Second // so it needs no time to ask again
+		hasSpoken := hasRun || hadFile && web.State == app.Awake
+		return !hasSpoken || web.Origin != FromImage || !wishesRead || stopping
 	case web.State == app.Stopped && !web.Asked.IsZero(): // it has failed, and would be woken for ever
 		return false
 	}

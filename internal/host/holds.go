@@ -18,10 +18,16 @@ func (in *Instance) holdEnd(named time.Time) time.Time {
 	return named
 }
 
-// holdsToSeal returns what NextWake has found of the holds, or what the app's image had if it has not run. The caller holds mu.
-func (in *Instance) holdsToSeal() map[int64]time.Duration {
+// wishes are what the app's files ask for, as in Sealed.
+type wishes struct {
+	holds     map[int64]time.Duration
+	wakeMilli int64
+}
+
+// wishesToSeal returns what NextWake has found, or what the app's image had if it has not run. The caller holds mu.
+func (in *Instance) wishesToSeal() wishes {
 	if in.parts[app.Web].sealed.HasProcess() {
-		return in.spec.Sealed.Holds
+		return wishes{in.spec.Sealed.Holds, in.spec.Sealed.WishedWakeMilli}
 	}
-	return in.holds
+	return in.wishes
 }

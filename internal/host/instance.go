@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -53,7 +52,7 @@ type Instance struct {
 	refusals  map[*error]struct{} // why no guest is admitted, for each caller of EndGuests
 	thawed    chan struct{}       // not nil while frozen; closed by Thaw
 	traffic   traffic
-	holds     map[int64]time.Duration // as NextWake last found them
+	wishes    wishes // as NextWake last found them
 }
 
 // part is guarded by Instance.mu.

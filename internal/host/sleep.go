@@ -210,7 +210,8 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part, _ error) {
 	in.mu.Lock()
 	frozen := in.thawed != nil
-	sealed := Sealed{Parts: map[app.Part]SealedPart{}, Holds: in.holdsToSeal()}
+	wished := in.wishesToSeal()
+	sealed := Sealed{Parts: map[app.Part]SealedPart{}, Holds: wished.holds, WishedWakeMilli: wished.wakeMilli}
 	for name, p := range in.parts {
 		kept := p.sealed
 		kept.Note = strings.ToValidUTF8(kept.Note, "?") // it may quote a file's name, and CBOR text is UTF-8

@@ -79,3 +79,17 @@ func TestWishesThatCannotBeReadAreNotTakenForNone(t *testing.T) {
 		require.NotZero(t, wake, "with %d descriptors", left)
 	}
 }
+
+func TestAWakeIsTakenBackAsSoonAsItsFileIsRemoved(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	due := time.Now().Add(time.Hour).Truncate(time.Second)
+	s.wishWake(due)
+	for range 2 { // the app does not run between the two sleeps
+		require.WithinDuration(t, due, s.NextWake(s.context(), due), 0)
+		s.sleep()
+	}
+	s.eval(`require("fs").unlinkSync("/tmp/tidewell/wake-at"); 0`)
+	s.setUptime(0)
+	require.Zero(t, s.NextWake(s.context(), due))
+}

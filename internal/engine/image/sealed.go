@@ -17,6 +17,8 @@ type Sealed struct {
 	WakeBytes int64 `cbor:"70,keyasint,omitempty" level:"5,optional"`
 	// Holds has what was left of the app's holds on sleep, by the Unix millisecond that each names.
 	Holds map[int64]time.Duration `cbor:"51,keyasint,omitempty" level:"5,optional"`
+	// WishedWakeMilli is the first wake that the files in the app's image ask for, as a Unix time.
+	WishedWakeMilli int64 `cbor:"52,keyasint,omitempty" level:"5,optional"`
 }
 
 // SealedPart is one part of a sleeping stack.

@@ -28,6 +28,6 @@ The find failed once at a load of 170. That run's cause is not known. Reading `N
 
 A mark in the seal for an inherited wake would be exact in the second case, but needs a new stored field and does nothing for the third.
 
-**Cost.** A sleep on order within seconds of a wake may bring one needless wake.
+**Cost.** A sleep on order within seconds of a wake may bring one needless wake. For a `wake-at` that was removed, [such a mark now prevents it](wake-not-taken-back.md).
 
 **Left.** A wake that has passed is dropped if the app has failed, or it would be woken for ever.

@@ -11,6 +11,7 @@ asked for it.
 
 **Fix.** The queues of an app with workers are now always read, so the cache's sleep is no reason to keep the earlier time.
 
-**What came back.** Since `4fe5d76e` a wake stands if the app is told to sleep just after it has woken, as it may not have had time to ask again. So [the find shows again](../../runs/mid-round-check.md#the-earlier-finds), and the app is woken once for nothing.
+**What came back.** With `4fe5d76e` a wake stood if the app was told to sleep just after it had woken, as it might not have had time to ask again. So [the find showed again](../../runs/mid-round-check.md#the-earlier-finds).
+Only an app whose image lacks the file needs that time. The seal now says which wake the image's files ask for, so a file that has gone since was removed. Below level 5 the mark is left out, and the wake stands.
 
-**Test.** `TestAnEarlierWakeStandsUntilTheAppCouldHaveTakenItBack`. The find was `wake_not_taken_back`.
+**Test.** `TestAnEarlierWakeStandsUntilTheAppCouldHaveTakenItBack`, `TestAWakeIsTakenBackAsSoonAsItsFileIsRemoved`. The find was `wake_not_taken_back`.
