@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -21,6 +22,7 @@ import (
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
+	"tidewell/internal/wait"
 )
 
 func requireOutcome(t *testing.T, resp *http.Response, status int, outcome proxy.Outcome) {
@@ -30,16 +32,26 @@ func requireOutcome(t *testing.T, resp *http.Response, status int, outcome proxy
 	require.Equal(t, outcome == proxy.Refused, resp.Header.Get("Retry-After") != "")
 }
 
-func TestSlowWakeIsRefusedWithinFiveSeconds(t *testing.T) {
+func TestAClientThatIsStillSendingGetsItsRefusalOverTCP(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, echo)
-	r.locate = neverWakes
-	unfinished, _ := io.Pipe() // a client that is still sending must get its refusal too
+	r.locate = func(context.Context) (stack.Answer, error) { return stack.Answer{}, errors.New("boot failed") }
+	unfinished, _ := io.Pipe()
 	defer unfinished.Close()
-	began := time.Now()
 	requireOutcome(t, r.open(r.request(http.MethodPost, "/", unfinished)), http.StatusServiceUnavailable, proxy.Refused)
-	require.Less(t, time.Since(began), 5*time.Second)
-	require.Zero(t, r.reached.Load())
+}
+
+func TestSlowWakeIsRefusedWithinFiveSeconds(t *testing.T) {
+	inFakeTime(t, "remote", func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(echo)
+		r.locate = neverWakes
+		unfinished, _ := io.Pipe() // a client that is still sending must get its refusal too
+		defer unfinished.Close()
+		began := time.Now()
+		requireOutcome(t, r.open(r.request(http.MethodPost, "/", unfinished)), http.StatusServiceUnavailable, proxy.Refused)
+		require.Less(t, time.Since(began), 5*time.Second)
+		require.Zero(t, r.reached.Load())
+	})
 }
 
 func TestHomeRefusals(t *testing.T) {
@@ -174,32 +186,34 @@ func TestCutBodyDoesNotLookWholeInHTTP10(t *testing.T) {
 }
 
 func TestHeldRequestsAreBounded(t *testing.T) {
-	r := newRig(t, 1, echo)
-	var held atomic.Int64
-	full, release := make(chan struct{}), make(chan struct{})
-	r.locate = func(context.Context) (stack.Answer, error) {
-		if held.Add(1) == proxy.MaxHeldPerApp {
-			close(full)
-		}
-		<-release
-		return stack.Answer{}, errors.New("boot failed")
-	}
-	var clients sync.WaitGroup
-	for range proxy.MaxHeldPerApp {
-		req := r.request(http.MethodGet, "/", nil)
-		clients.Go(func() {
-			if resp, err := once.Do(req); assert.NoError(t, err) {
-				_ = resp.Body.Close()
+	inFakeTime(t, "local", func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(echo)
+		var held atomic.Int64
+		full, release := make(chan struct{}), make(chan struct{})
+		r.locate = func(context.Context) (stack.Answer, error) {
+			if held.Add(1) == proxy.MaxHeldPerApp {
+				close(full)
 			}
-		})
-	}
-	<-full
-	resp, body := r.post("/", "")
-	close(release)
-	clients.Wait()
-	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
-	require.Contains(t, body, "Too many")
-	require.EqualValues(t, proxy.MaxHeldPerApp, held.Load())
+			<-release
+			return stack.Answer{}, errors.New("boot failed")
+		}
+		var clients sync.WaitGroup
+		for range proxy.MaxHeldPerApp {
+			req := r.request(http.MethodGet, "/", nil)
+			clients.Go(func() {
+				if resp, err := r.client.Do(req); assert.NoError(t, err) {
+					_ = resp.Body.Close()
+				}
+			})
+		}
+		<-full
+		resp, body := r.post("/", "")
+		close(release)
+		clients.Wait()
+		requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+		require.Contains(t, body, "Too many")
+		require.EqualValues(t, proxy.MaxHeldPerApp, held.Load())
+	})
 }
 
 func TestGateRunsAheadOnlyOnceTheClientCanSendNoMore(t *testing.T) {
@@ -223,34 +237,40 @@ func TestGateRunsAheadOnlyOnceTheClientCanSendNoMore(t *testing.T) {
 }
 
 func TestRequestsThatWaitForAConnectionAreBoundedAndThoseInTheAppAreNot(t *testing.T) {
-	const waiting = proxy.MaxHeldPerApp
-	answer, connect := make(chan struct{}), make(chan struct{})
-	r := newRig(t, 1, func(_ http.ResponseWriter, req *http.Request) {
-		if req.URL.Path == "/slow" {
-			<-answer
-		}
-	})
-	r.pool = upstream.NewPool(func(context.Context) (net.Conn, error) {
-		<-connect
-		return net.Dial("tcp", r.app.Listener.Addr().String())
-	})
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	defer close(answer)
-	for range waiting {
-		req := r.request(http.MethodGet, "/slow", nil)
-		clients.Go(func() {
-			if resp, err := once.Do(req); assert.NoError(t, err) {
-				assert.Equal(t, http.StatusOK, resp.StatusCode)
-				_ = resp.Body.Close()
+	inFakeTime(t, "local", func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		const waiting = proxy.MaxHeldPerApp
+		answer, connect := make(chan struct{}), make(chan struct{})
+		r := start(func(_ http.ResponseWriter, req *http.Request) {
+			if req.URL.Path == "/slow" {
+				<-answer
 			}
 		})
-	}
-	require.Eventually(t, func() bool { return r.passes.Load() == waiting }, 10*time.Second, time.Millisecond)
-	resp, _ := r.post("/", "")
-	close(connect)
-	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
-	require.Eventually(t, func() bool { return r.reached.Load() == waiting }, 10*time.Second, time.Millisecond)
-	resp, _ = r.post("/", "")
-	requireOutcome(t, resp, http.StatusOK, "")
+		r.pool = upstream.NewPool(func(ctx context.Context) (net.Conn, error) {
+			if err := wait.On(ctx, connect); err != nil {
+				return nil, err
+			}
+			return r.dialApp(ctx)
+		})
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer close(answer)
+		for range waiting {
+			req := r.request(http.MethodGet, "/slow", nil)
+			clients.Go(func() {
+				if resp, err := r.client.Do(req); assert.NoError(t, err) {
+					assert.Equal(t, http.StatusOK, resp.StatusCode)
+					_ = resp.Body.Close()
+				}
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, waiting, r.passes.Load())
+		resp, _ := r.post("/", "")
+		close(connect)
+		requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+		synctest.Wait()
+		require.EqualValues(t, waiting, r.reached.Load())
+		resp, _ = r.post("/", "")
+		requireOutcome(t, resp, http.StatusOK, "")
+	})
 }

@@ -15,7 +15,7 @@ import (
 
 func TestAnOverloadedAppGetsOnlyTheRequestsThatAreNotRefused(t *testing.T) {
 	t.Parallel()
-	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+	test := func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		var served, refused atomic.Int64
 		worker := make(chan struct{}, 1)
 		r := start(func(http.ResponseWriter, *http.Request) {
@@ -39,5 +39,8 @@ func TestAnOverloadedAppGetsOnlyTheRequestsThatAreNotRefused(t *testing.T) {
 		clients.Wait()
 		require.Positive(t, refused.Load())
 		require.Equal(t, served.Load(), r.reached.Load())
-	})
+	}
+	for way := range ways {
+		t.Run(way, func(t *testing.T) { inFakeTime(t, way, test) })
+	}
 }

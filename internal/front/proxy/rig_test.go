@@ -30,6 +30,8 @@ const homeID, relayID peer.ID = 2, 3
 // It stands in for the directory and the stack. Set its hooks before the first request.
 type rig struct {
 	t       testing.TB
+	wires   wiring
+	client  *http.Client
 	url     string // of the entry under test
 	peers   []*peer.Transport
 	entry   int
@@ -72,41 +74,52 @@ func (l laggard) Accept() (net.Conn, error) {
 	return conn, err
 }
 
-// everyWay runs a test with the entry on the app's home, on another node, and on one that needs a relay.
-func everyWay(t *testing.T, test func(t *testing.T, start func(http.HandlerFunc) *rig)) {
-	for name, entry := range map[string]int{"remote": 0, "local": 1, "relayed": 0} {
-		t.Run(name, func(t *testing.T) {
+// ways put the entry on the app's home, on another node, and on one that needs a relay.
+var ways = map[string]int{"remote": 0, "local": 1, "relayed": 0}
+
+func everyWay(t *testing.T, test rigTest) {
+	for way := range ways {
+		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			test(t, func(app http.HandlerFunc) *rig {
-				r := newRig(t, entry, app)
-				r.cutOff = name == "relayed"
-				return r
-			})
+			test(t, starter(t, way, new(loopback)))
 		})
 	}
 }
 
+func starter(t *testing.T, way string, wires wiring) func(http.HandlerFunc) *rig {
+	return func(app http.HandlerFunc) *rig {
+		r := newRigOn(t, wires, ways[way], app)
+		r.cutOff = way == "relayed"
+		return r
+	}
+}
+
 func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
+	return newRigOn(t, new(loopback), entry, app)
+}
+
+func newRigOn(t testing.TB, wires wiring, entry int, app http.HandlerFunc) *rig {
 	r := &rig{
-		t: t, entry: entry, replicas: []peer.ID{homeID}, observe: func(proxy.Observation) {},
+		t: t, wires: wires, client: onceOver(wires), entry: entry, replicas: []peer.ID{homeID}, observe: func(proxy.Observation) {},
 		admit: func() error { return nil }, gate: func(context.Context) error { return nil },
 		locate: func(context.Context) (stack.Answer, error) { return stack.Answer{Node: homeID, Ready: true}, nil },
 	}
 	network := new(peertest.Network)
 	for _, id := range []peer.ID{1, homeID, relayID} {
-		r.peers = append(r.peers, network.Start(t, peer.Options{Self: id, Dial: func(ctx context.Context, kind, addr string) (net.Conn, error) {
+		r.peers = append(r.peers, network.Start(t, peer.Options{Self: id, Listener: wires.listen(t), Dial: func(ctx context.Context, kind, addr string) (net.Conn, error) {
 			if r.cutOff && (id == 1 && addr == network.Addr(homeID) || id == homeID && addr == network.Addr(1)) {
 				return nil, peer.ErrUnreachable
 			}
-			return new(net.Dialer).DialContext(ctx, kind, addr)
+			return wires.DialContext(ctx, kind, addr)
 		}}))
 	}
 	r.epoch, r.fence = context.WithCancel(context.Background())
-	r.app = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+	r.app = &httptest.Server{Listener: wires.listen(t), Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		r.reached.Add(1)
 		app(w, req)
-	}))
-	r.pool = upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", r.app.Listener.Addr().String()) })
+	})}}
+	r.app.Start()
+	r.pool = upstream.NewPool(r.dialApp)
 	t.Cleanup(func() { r.fence(); r.app.CloseClientConnections(); r.app.Close() })
 	for i, transport := range r.peers {
 		p := proxy.New(proxy.Options{Router: route.New(r, r, "localhost"), Peers: transport, HandsOver: r.handsOver, Admit: func(context.Context, stack.Ask) (proxy.Pass, error) {
@@ -120,15 +133,17 @@ func newRig(t testing.TB, entry int, app http.HandlerFunc) *rig {
 		}, Observe: func(o proxy.Observation) { r.observe(o) }})
 		r.proxies = append(r.proxies, p)
 		if i == entry {
-			server := httptest.NewUnstartedServer(nil)
-			server.Config = p.Server()
-			server.Listener = proxy.Listen(laggard{server.Listener, &r.lag}, nil)
+			server := &httptest.Server{Config: p.Server(), Listener: proxy.Listen(laggard{wires.listen(t), &r.lag}, nil)}
 			server.Start()
 			t.Cleanup(func() { server.CloseClientConnections(); _ = server.Config.Close() })
 			r.url, r.server = server.URL, server
 		}
 	}
 	return r
+}
+
+func (r *rig) dialApp(ctx context.Context) (net.Conn, error) {
+	return r.wires.DialContext(context.WithoutCancel(ctx), "tcp", r.app.Listener.Addr().String())
 }
 
 func (r *rig) HintApp(ctx context.Context, name string) (directory.App, error) {
@@ -188,7 +203,11 @@ func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }
 
 // once never resends: net/http does so only on a connection that it has kept.
-var once = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+var once = onceOver(new(loopback))
+
+func onceOver(wires wiring) *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: wires.DialContext, DisableKeepAlives: true, DisableCompression: true}}
+}
 
 func (r *rig) request(method, path string, body io.Reader) *http.Request {
 	req, err := http.NewRequestWithContext(r.t.Context(), method, r.url+path, body)
@@ -198,7 +217,7 @@ func (r *rig) request(method, path string, body io.Reader) *http.Request {
 }
 
 func (r *rig) open(req *http.Request) *http.Response {
-	resp, err := once.Do(req)
+	resp, err := r.client.Do(req)
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { _ = resp.Body.Close() })
 	return resp

@@ -63,7 +63,7 @@ func isWritable(state uint8) bool {
 // net/http does not watch a connection that has sent more, or whose body is not being read.
 func pollSocket(ctx context.Context, r *http.Request, look func(state uint8) bool) (stop func() bool) {
 	return time.AfterFunc(socketPoll, func() {
-		for {
+		for socketOf(r).raw != nil {
 			if state, _ := tcpInfo(r); !look(state) || !wait.For(ctx, socketPoll) {
 				return
 			}

@@ -109,9 +109,14 @@ func (h *Home) Silent() time.Duration {
 // Doubt makes the next request ask where the app is.
 func (h *Home) Doubt() { h.trustedUntil.Store(0) }
 
+func (h *Home) isTrusted() bool {
+	until := h.trustedUntil.Load()
+	return until != 0 && sinceStart() < until
+}
+
 // Trusted returns the app's home if it has only just answered, and otherwise nil.
 func (r *Router) Trusted(name string) *Home {
-	if home, ok := r.homes.Peek(name); ok && sinceStart() < home.trustedUntil.Load() && home.era == r.directory.Era(name) {
+	if home, ok := r.homes.Peek(name); ok && home.isTrusted() && home.era == r.directory.Era(name) {
 		return home
 	}
 	return nil

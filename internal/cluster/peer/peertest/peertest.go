@@ -30,15 +30,17 @@ func New(t testing.TB, n int) []*peer.Transport {
 	return transports
 }
 
-// Start adds a node on a free port, or restarts one that was closed. It is closed
+// Start adds a node, by default on a free port, or restarts one that was closed. It is closed
 // when the test ends.
 func (n *Network) Start(t testing.TB, opts peer.Options) *peer.Transport {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	if opts.Listener == nil {
+		var err error
+		if opts.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
 	}
-	opts.Listener, opts.Resolve = listener, n.Addr
+	opts.Resolve = n.Addr
 	if opts.Key == nil {
 		opts.Key = Key
 	}
@@ -47,7 +49,7 @@ func (n *Network) Start(t testing.TB, opts peer.Options) *peer.Transport {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = transport.Close() })
-	n.SetAddr(opts.Self, listener.Addr().String())
+	n.SetAddr(opts.Self, opts.Listener.Addr().String())
 	return transport
 }
 
