@@ -1,6 +1,6 @@
 # On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over
 
-Status: open. Rank C9.
+Status: partly fixed. Rank C9.
 
 **Found by** a tester, a model, in [the check of `0cdd2975`](../../runs/mid-round-check.md), at a load of 150 to 240 on 32 cores.
 
@@ -13,4 +13,22 @@ Status: open. Rank C9.
 
 The manual counts such a node as having a fault. But it was only slow, and nothing was gained: the boots were as slow as the copies.
 
-**Test.** `scripts/check-promises DIR planned`, on a busy machine. No short script shows it yet.
+## Fixed: a hand-over that blamed its disk
+
+A rolling upgrade's test failed in about one run of three. In its log a replica without images had claimed the stack 2.1 s after the request came, which is the patience for a save or a copy.
+That is an inference, as giving a copy up logged nothing. It now does. The rule was far laxer than the one for a stack that serves, though it too costs a boot.
+
+| What sufficed | Now |
+|---|---|
+| One sync of 0.5 s. It counts until the next one, and after a seal there is none | The home syncs anew while it seems slow, and must lose four comparisons in a row |
+| A quick figure from another replica, which is only a guess if its disk has had no work | That replica syncs before it answers. An earlier release does not |
+| Any lack of processors. Only a stack that serves asked about that | The lateness of the node's timers counts here too. And 8 s times the kernel's pressure is taken off the disk's delay, also for a crowd that waits for pages |
+
+Between its seal and its copy a home also denied that it was handing over, so the entry could refuse the request that it held.
+
+The 8 s is a guess. Half of it passes syncs of 1.4 s, and not a disk of 10 IOPS. So a machine that is starved and has 200 IOPS finishes its save, and requests wait for that.
+Pressure does not excuse a log that lags, or a read that hangs: a busy machine must still leave a broken disk in 10 s.
+
+**Left.** The first and third rows, and a home that is silent for a second. A serving home whose log lags only for want of processors is still excused by its timers alone. The long run was not repeated.
+
+**Test.** `TestAHandOverIsGivenUpOnlyForADiskThatIsSlowNowAndAlone` and `TestAHandOverIsReportedBetweenItsSealAndItsCopy`. For the rest, `scripts/check-promises DIR planned` on a busy machine.
