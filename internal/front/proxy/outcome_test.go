@@ -42,6 +42,7 @@ func TestAClientThatIsStillSendingGetsItsRefusalOverTCP(t *testing.T) {
 }
 
 func TestSlowWakeIsRefusedWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
 	inFakeTime(t, "remote", func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		r := start(echo)
 		r.locate = neverWakes

@@ -202,9 +202,7 @@ func (r *rig) Wake() (string, string, time.Time) { return r.wake[0], r.wake[1], 
 func (r *rig) Streams()                          { r.streams.Add(1) }
 func (r *rig) Done()                             { r.passes.Add(-1) }
 
-// once never resends: net/http does so only on a connection that it has kept.
-var once = onceOver(new(loopback))
-
+// onceOver's client never resends: net/http does so only on a connection that it has kept.
 func onceOver(wires wiring) *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: wires.DialContext, DisableKeepAlives: true, DisableCompression: true}}
 }

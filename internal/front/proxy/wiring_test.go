@@ -33,7 +33,6 @@ type rigTest = func(t *testing.T, start func(http.HandlerFunc) *rig)
 
 // inFakeTime is for a test whose outcome turns on the proxy's deadlines, which a busy machine would miss.
 func inFakeTime(t *testing.T, way string, test rigTest) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for all timers to end
 		test(t, starter(t, way, new(pipes)))
