@@ -133,7 +133,10 @@ func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) 
 
 func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (bool, error) {
 	if s := m.session(id); s != nil {
-		if !s.view().Evicting || !s.hasHadApp() {
+		if s.wakesHandedImages() {
+			_, err := m.Confirmed(ctx, id)
+			return err == nil, err
+		} else if !s.view().Evicting || !s.hasHadApp() {
 			return false, nil
 		} else if s.Tenure().Confirm(ctx) == nil { // else its own seal may have ended the tenure
 			return true, nil
@@ -143,6 +146,12 @@ func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (boo
 	}
 	state, err := m.Confirmed(ctx, id)
 	return err == nil && !state.Open && state.HasImage(app.Web), err
+}
+
+// wakesHandedImages reports whether this is a hand-over's last step, for which the others may have left little time.
+func (s *session) wakesHandedImages() bool {
+	m := s.manager
+	return s.handedOver && !s.answered.Load() && !m.runs(Ask{ID: s.ID, Wake: app.Web}) && s.Before.HasImage(app.Web) && m.Keeper.HasImages(s.ID, s.Before)
 }
 
 func (s *session) hasHadApp() bool {

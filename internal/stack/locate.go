@@ -34,6 +34,8 @@ type Ask struct {
 	IsVisit bool `cbor:"40,keyasint,omitempty"`
 	// Domain, if set, is a host name that only a hint has led here. Unless the stack knows it, the Ask fails with ErrUnknownDomain.
 	Domain string `cbor:"60,keyasint,omitempty"`
+	// HandedOver says that a replica has turned it away because the stack is leaving that node.
+	HandedOver bool `cbor:"61,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 

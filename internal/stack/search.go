@@ -62,7 +62,9 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 		if tried[move.Step] = refusalOf(err); tried[move.Step] == 0 {
 			return got, err
 		}
-		if tried[move.Step] != home.Leaving && len(move.Rounds) > 0 && move.Rounds[0].NamesSeal {
+		if tried[move.Step] == home.Leaving {
+			ask.HandedOver = true
+		} else if len(move.Rounds) > 0 && move.Rounds[0].NamesSeal {
 			ask.Offered = state.Revision
 		}
 		state, facts.Sealed = m.peekSeal(ask.ID)

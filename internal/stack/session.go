@@ -26,6 +26,8 @@ type session struct {
 	resident *resident
 	number   life.Task
 	cause    string
+	// handedOver is that of the ask which claimed.
+	handedOver bool
 	// A node's claims on one revision have consecutive nonces, so that one withdrawal covers them all.
 	firstNonce uint64
 
@@ -65,7 +67,7 @@ func (p *spell) end(cause error) {
 // openSession needs mu.
 func (r *resident) openSession(claim life.Claim) *session {
 	m, v := r.manager, r.visitors[claim.Visit]
-	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, done: make(chan struct{})}
+	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, handedOver: v.ask.HandedOver, done: make(chan struct{})}
 	bid := epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)}
 	s.firstNonce, bid.Nonce = m.withdrawn.nextNonce(r.id, m.self, bid.Before.Revision)
 	ctx, cancel := context.WithCancelCause(m.ctx)

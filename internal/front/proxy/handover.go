@@ -8,7 +8,7 @@ import (
 )
 
 // A drain or an orderly stop holds requests while it saves and copies a stack, which takes as long as the stack is large.
-// Such a request is served late rather than refused. One that met only a short hand-over has time left for the wake.
+// Such a request is served late rather than refused. The hand-over lasts until the new home has woken the app.
 const (
 	askHandOverAfter, askHandOverGap = 2 * time.Second, time.Second
 	// handOverTime outlasts an orderly stop.

@@ -6,6 +6,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
 	"tidewell/internal/stack"
 )
 
@@ -65,4 +66,33 @@ func TestAHandOverIsReportedBetweenItsSealAndItsCopy(t *testing.T) {
 		}
 		l.Sleep(time.Minute)
 	})
+}
+
+func TestAHandOverIsReportedUntilTheNewHomeHasWokenTheApp(t *testing.T) {
+	for _, handsOver := range []bool{true, false} {
+		for via := range peer.ID(3) {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				home, entry := l.Node(1).Process(), l.Node(via+1).Process()
+				wake := func() {
+					if _, err := managerOf(entry).Locate(entry.Ctx, stack.Ask{ID: stackID, Wake: app.Web}); err != nil {
+						l.Failf("wake: %v", err)
+					}
+				}
+				isReported := func() bool { return managerOf(entry).HandsOver(entry.Ctx, stackID, []peer.ID{1, 2, 3}) }
+				if wake(); handsOver {
+					_ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1)
+				} else {
+					_ = managerOf(home).Sleep(home.Ctx, stackID)
+				}
+				l.images.onStart = func(peer.ID, app.Part, host.Origin) { time.Sleep(4 * time.Second) }
+				go wake()
+				if l.Sleep(2 * time.Second); isReported() != handsOver {
+					l.Failf("in the wake the answer was %v", !handsOver)
+				}
+				if l.Sleep(20 * time.Second); isReported() {
+					l.Failf("it is reported after the wake")
+				}
+			})
+		}
+	}
 }

@@ -25,10 +25,12 @@ That is an inference, as giving a copy up logged nothing. It now does. The rule 
 | Any lack of processors. Only a stack that serves asked about that | The lateness of the node's timers counts here too. And 8 s times the kernel's pressure is taken off the disk's delay, also for a crowd that waits for pages |
 
 Between its seal and its copy a home also denied that it was handing over, so the entry could refuse the request that it held.
+With all that fixed, one of nine rolling restarts still refused a request, with no boot. By its log the hand-over had ended after 1.2 s, before the entry asked, and the wake took the rest.
+So the new home now reports the hand-over until the images that it was handed are awake. Unlike an earlier question, that sends nothing more, and leaves other slow wakes to be refused in time.
 
 The 8 s is a guess. Half of it passes syncs of 1.4 s, and not a disk of 10 IOPS. So a machine that is starved and has 200 IOPS finishes its save, and requests wait for that.
 Pressure does not excuse a log that lags, or a read that hangs: a busy machine must still leave a broken disk in 10 s.
 
-**Left.** The first and third rows, and a home that is silent for a second. A serving home whose log lags only for want of processors is still excused by its timers alone. The long run was not repeated.
+**Left.** A starved entry has only 0.25 s for its question. The third row stands, and so does a home that is silent for a second. A serving home whose log lags only for want of processors is still excused by its timers alone. The long run was not repeated.
 
-**Test.** `TestAHandOverIsGivenUpOnlyForADiskThatIsSlowNowAndAlone` and `TestAHandOverIsReportedBetweenItsSealAndItsCopy`. For the rest, `scripts/check-promises DIR planned` on a busy machine.
+**Test.** `internal/lab/sim/starved_test.go`. For the rest, `scripts/check-promises DIR planned` on a busy machine.
