@@ -67,6 +67,11 @@ type Release struct {
 	// HealthPath must pass before a boot gets requests. The platform answers it while the app sleeps.
 	HealthPath string     `cbor:"12,keyasint,omitempty" json:"health_path,omitempty"`
 	Schedules  []Schedule `cbor:"13,keyasint,omitempty" json:"schedules,omitempty"`
+
+	// These are set by WithOff.
+	Off          []Activity `cbor:"130,keyasint,omitempty" json:"off,omitempty" level:"5"`
+	OffWorkers   []Worker   `cbor:"131,keyasint,omitempty" json:"off_workers,omitempty" level:"5"`
+	OffSchedules []Schedule `cbor:"132,keyasint,omitempty" json:"off_schedules,omitempty" level:"5"`
 }
 
 // PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand
@@ -88,7 +93,7 @@ const (
 
 // WantsDurableCache reports whether Redis is to evict nothing, and to keep its keys through a crash.
 func (r Release) WantsDurableCache() bool {
-	return r.Redis == RedisDurable || r.Redis == "" && len(r.Workers) > 0
+	return r.Redis == RedisDurable || r.Redis == "" && len(r.Workers)+len(r.OffWorkers) > 0
 }
 
 // Limits bounds what a stack may use. Zero CPUs or Processes means the node's default.

@@ -80,6 +80,7 @@ func (n *node) serve(d *doors, token string) {
 	n.serveProxy(d, router)
 
 	calls := api.New(api.Options{
+		Archiver: n.archiver, OpenArchive: n.config.openArchive,
 		Cluster: n.cluster, Stacks: n.stacks, Host: n.host, Bundles: n.bundles, Builder: n.builder, Router: router, Domains: domains, Token: token,
 		CheckNewHost: d.certs.CheckHost,
 	})
@@ -87,7 +88,8 @@ func (n *node) serve(d *doors, token string) {
 	for _, pattern := range dashboard.Patterns {
 		calls.HandleOpen(pattern, dashboard.Handler())
 	}
-	d.calls = calls
+	d.calls, n.calls = calls, calls
+	close(n.serving)
 	server := calls.Server()
 	if n.config.APITLS {
 		server.TLSConfig = d.certs.TLSConfig()

@@ -14,10 +14,12 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/front/api"
 	"tidewell/internal/front/metrics"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/archive"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/preboot"
@@ -47,6 +49,9 @@ type node struct {
 	files     *standby.Files
 	stacks    *stack.Manager
 	schedules *schedule.Scheduler
+	archiver  *archive.Archiver // may be nil
+	calls     *api.API
+	serving   chan struct{} // closed once calls is set
 }
 
 // Run runs a node until ctx ends, and then hands its stacks over.
@@ -58,7 +63,8 @@ func Run(ctx context.Context, config Config) error {
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	n := &node{
-		config: config, ctx: running, wired: make(chan struct{}), pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
+		config: config, ctx: running, wired: make(chan struct{}), serving: make(chan struct{}),
+		pace: pace.New(pace.Options{Dir: config.Dir}), metrics: metrics.New(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
@@ -92,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.host.Close()
+	defer n.keepStock()()
 	if n.cluster, err = cluster.Start(ctx, n.clusterConfig(key)); err != nil {
 		return ignoreStop(ctx, err)
 	}
@@ -129,7 +136,7 @@ func (n *node) hostOptions() host.Options {
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
-		SharedDirs: c.Share, AllowedRanges: c.AllowRange,
+		SharedDirs: c.Share, AllowedRanges: c.AllowRange, OnPrepared: n.restock,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
 }
@@ -178,12 +185,18 @@ func (n *node) startStacks() (err error) {
 	n.metrics.Watch(n.cluster, n.stacks)
 	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
 	peer.Handle(peers, inheritLogCall, n.inheritLog)
+	if err := n.newArchiver(); err != nil {
+		return err
+	}
 	n.ledgers.Attach(replicaHooks{n.stacks, n})
 	close(n.wired)
 	go copier.Serve(n.ctx)
 	go n.schedules.Run(n.ctx)
 	go n.schedules.Revive(n.ctx, func(id peer.ID) bool { return !n.cluster.Members.Lost(id, 0) })
 	go n.keepSweeping()
+	if n.archiver != nil {
+		go n.archiver.Run(n.ctx)
+	}
 	go renewal.Run(n.ctx, renewal.Options{
 		Stacks: n.stacks, Host: n.host, Files: n.files, Within: n.config.RenewWithin, Logger: n.logger,
 		Boots: &preboot.Booter{Stacks: n.stacks, Lost: n.cluster.Members.Lost, Logger: n.logger},

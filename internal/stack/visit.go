@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -25,6 +26,7 @@ const (
 	ToRenew   Purpose = "renewal"
 	ToDestroy Purpose = "destroy"
 	ToRewind  Purpose = "rewind"
+	ToFork    Purpose = "fork"
 
 	ToKeepHistory Purpose = "history"
 )
@@ -80,6 +82,9 @@ func (v Visit) Instance(ctx context.Context) (Instance, app.Release, error) {
 	return instance, current, err
 }
 
+// Running returns the stack's instance, or nil if nothing has been started.
+func (v Visit) Running() Instance { return v.user.Running() }
+
 // InstanceOn returns the stack's instance, starting it on the given release if there is none.
 func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, error) {
 	instance, err := v.user.InstanceFor(ctx, release, false)
@@ -97,6 +102,11 @@ func (v Visit) BundleDir(ctx context.Context, release app.Release) (string, erro
 // Volume returns what is committed of a part's files.
 func (v Visit) Volume(part app.Part) (*volume.Store, error) {
 	return v.user.Tenure().Machine().Volume(part)
+}
+
+// VolumeLog takes batches of the current format, for a volume that is not mounted.
+func (v Visit) VolumeLog(part app.Part) (volume.Log, error) {
+	return v.user.Tenure().VolumeLog(part), v.user.Tenure().Level().Require(format.Current, "copying a volume")
 }
 
 // Flush returns once all that the parts have written is committed.

@@ -25,6 +25,10 @@ func (a *API) history(w http.ResponseWriter, call stackCall) error {
 		Points: []client.Point{}, KeptFor: max(release.KeepsHistoryFor(), 0),
 		UsedBytes: state.History.Bytes, RoomBytes: a.Stacks.HistoryRoom(call.id, state),
 	}
+	history.ShortOfDisk = history.RoomBytes < state.LargestDiskBytes()
+	if squeeze := state.History.Squeeze; squeeze.UnixMS != 0 {
+		history.Squeezed, history.LostLabel = time.UnixMilli(squeeze.UnixMS).UTC(), squeeze.Label
+	}
 	for _, p := range state.History.Points {
 		history.Points = append(history.Points, describePoint(p))
 	}
@@ -36,7 +40,7 @@ func (a *API) mark(w http.ResponseWriter, call stackCall) error {
 	if err := app.CheckLabel(label); err != nil {
 		return badRequest(err)
 	}
-	point, err := verb.Mark(call.Context(), a.Stacks, call.id, label)
+	point, err := verb.Mark(call.Context(), a.Stacks, call.id, app.Marked, label)
 	return Answer(w, describePoint(point), err)
 }
 
@@ -83,7 +87,7 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 		}
 		end := client.End{Version: done.Release.Version, URL: a.url(call), Undo: done.Undo}
 		if done.Release.Static == "" {
-			err = verb.Boot(call.Context(), a.Stacks, call.id)
+			err = verb.Boot(call.Context(), a.Stacks, call.id, stack.ToRewind)
 		}
 		if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
 			end.BootFailure = explain(err).Message

@@ -20,11 +20,12 @@ import (
 // rewinder marks and rewinds an app of its own, which is written to all the while.
 type rewinder struct {
 	*driver
-	name string
+	name    string
+	forking sync.Mutex // held while it has a fork
 }
 
 func (d *driver) newRewinder(ctx context.Context) (*rewinder, error) {
-	r := &rewinder{d, fmt.Sprintf("chaos-%d-rewound", d.opts.Seed)}
+	r := &rewinder{driver: d, name: fmt.Sprintf("chaos-%d-rewound", d.opts.Seed)}
 	_, err := d.nodes[0].api.Deploy(ctx, r.name, client.Change{Code: d.code, Idle: &d.opts.Idle}, io.Discard)
 	return r, err
 }
@@ -47,6 +48,14 @@ func (r *rewinder) run(ctx context.Context, random *rand.Rand) {
 	const recent = 8
 	var points []uint64
 	for wait.For(ctx, Between(random, 0, r.opts.RewindEvery)) {
+		if r.opts.Forks && r.forking.TryLock() {
+			made := r.fork(ctx, Pick(random, r.nodes))
+			random := rand.New(rand.NewPCG(random.Uint64(), 0))
+			writers.Go(func() {
+				defer r.forking.Unlock()
+				r.useFork(ctx, random, made)
+			})
+		}
 		if point, made := r.mark(ctx, Pick(random, r.nodes)); made {
 			points = append(points[max(0, len(points)-recent):], point)
 		}

@@ -8,8 +8,10 @@ type Step struct {
 	Span
 	Write witness.Request `json:"write,omitzero"`
 	// Made is the point of a mark, or the one that undoes a rewind, and To where a rewind goes.
-	Made  uint64 `json:"made,omitempty"`
-	To    uint64 `json:"to,omitempty"`
+	Made uint64 `json:"made,omitempty"`
+	To   uint64 `json:"to,omitempty"`
+	// Fork, unless zero, numbers the fork that is written to or seen. Such a look has the span in which the fork was made.
+	Fork  int64  `json:"fork,omitempty"`
 	Seen  *Seen  `json:"seen,omitempty"`
 	Error string `json:"error,omitempty"`
 }
