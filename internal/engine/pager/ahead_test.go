@@ -126,3 +126,17 @@ func TestADamagedPageIsNotAskedForAgainWithEachOfItsNeighbours(t *testing.T) {
 	require.ErrorIs(t, s.Pager.Err(), image.ErrUnusable)
 	require.LessOrEqual(t, attempts.Load(), int64(3), "for a window, the stream, and its own fault")
 }
+
+func TestFaultsOnPagesThatPackBringThoseAndLeaveTheData(t *testing.T) {
+	t.Parallel()
+	const skeleton = heapPages / 4
+	s := bootHeap(t)
+	s.do("thin", 0, skeleton)
+	s.cycleOffTheClock()
+	for i := range 128 { // in a quarter of each MB, so windows alone would bring half at most
+		s.do("scan", i%16*256+i/16*8, 1)
+	}
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() <= heapPages-skeleton*5/8 }, time.Minute, time.Millisecond)
+	require.Greater(t, s.Pager.PendingPages(), heapPages*2/3)
+	s.do("scan", 0, heapPages)
+}
