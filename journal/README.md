@@ -162,7 +162,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory takes over 500 ms to wake. | open |
 | [slow-takeover](bugs/open/slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched. | partly fixed |
-| [starved-hand-over-refuses](bugs/open/starved-hand-over-refuses.md) | C9 | On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over | open |
+| [starved-hand-over-refuses](bugs/open/starved-hand-over-refuses.md) | C9 | On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over | partly fixed |
 | [stuck-disk-hangs](bugs/open/stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move | partly fixed |
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | open |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run. | open |
