@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -143,8 +142,7 @@ func (l cgroupLayout) offered() ([]string, error) {
 func (l cgroupLayout) prepare(tree string, offered []string) error {
 	own := l.dirs["cpu"]
 	if !l.unified {
-		// By default all tenants together would weigh as much as one of the node's threads.
-		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
+		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(tenantsShares(own, autogroupSwitch)))
 	}
 	err := handDown(own, offered)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
