@@ -103,23 +103,31 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string) (relea
 		}
 	}
 	if class == Background && !s.Hurried(stack) {
-		s.MakeWay(ctx, stack)
+		putOff(ctx, func() bool { return s.wakesWantProcessors(stack) || s.disk.processors.delay(saveCPU) > harmlessDelay })
 	}
 	return s.jobs[class].admit(ctx, stack)
 }
 
-// MakeWay puts a save or a chore off while wakes want the processors, since it takes as much of them as a wake does.
+// A save takes about saveCPU. Few cores that are busy have no room for that, whoever uses them: it may be another node's wakes.
+const saveCPU, harmlessDelay = 200 * time.Millisecond, 25 * time.Millisecond
+
+// MakeWay puts a chore off while wakes want the processors.
 func (s *Scheduler) MakeWay(ctx context.Context, stack string) {
-	if s == nil {
-		return
+	if s != nil {
+		putOff(ctx, func() bool { return s.wakesWantProcessors(stack) })
 	}
-	const longest, recheck, short = 2 * time.Second, 50 * time.Millisecond, 0.5
+}
+
+func (s *Scheduler) wakesWantProcessors(besides string) bool {
+	const short = 0.5
+	return s.jobs[WorkingSet].expectedWait() > 0 || s.disk.processors.pressure() > short && !s.Alone(besides)
+}
+
+func putOff(ctx context.Context, while func() bool) {
+	const longest, recheck = 2 * time.Second, 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
-	wanted := func() bool {
-		return s.jobs[WorkingSet].expectedWait() > 0 || s.disk.processors.pressure() > short && !s.Alone(stack)
-	}
-	for wanted() && wait.For(ctx, recheck) {
+	for while() && wait.For(ctx, recheck) {
 	}
 }
 
