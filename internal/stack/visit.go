@@ -26,6 +26,7 @@ const (
 	ToRenew   Purpose = "renewal"
 	ToDestroy Purpose = "destroy"
 	ToRewind  Purpose = "rewind"
+	ToFork    Purpose = "fork"
 
 	ToKeepHistory Purpose = "history"
 )
@@ -80,6 +81,9 @@ func (v Visit) Instance(ctx context.Context) (Instance, app.Release, error) {
 	instance, err := v.InstanceOn(ctx, current)
 	return instance, current, err
 }
+
+// Running returns the stack's instance, or nil if nothing has been started.
+func (v Visit) Running() Instance { return v.user.Running() }
 
 // InstanceOn returns the stack's instance, starting it on the given release if there is none.
 func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, error) {

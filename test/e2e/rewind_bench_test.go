@@ -33,7 +33,7 @@ func BenchmarkRewind(b *testing.B) {
 	}
 }
 
-func timeRewinds(b *testing.B, nodes, rows int) {
+func busyBank(b *testing.B, nodes, rows int) (_ *harness.Cluster, stopWriters func() (writes int64)) {
 	c := harness.Start(b, harness.Options{Nodes: nodes})
 	c.Deploy("bank", harness.NodeApp(b, map[string]string{"server.js": bankSource}), "-e", fmt.Sprint("ROWS=", rows))
 	c.SQL("bank", "CREATE TABLE accounts (id serial PRIMARY KEY, balance int DEFAULT 0, filler text)")
@@ -42,9 +42,7 @@ func timeRewinds(b *testing.B, nodes, rows int) {
 	}
 	var writers sync.WaitGroup
 	var writes atomic.Int64
-	defer writers.Wait()
 	ctx, stop := context.WithCancel(b.Context())
-	defer stop()
 	for range 8 {
 		writers.Go(func() {
 			for ctx.Err() == nil {
@@ -56,6 +54,13 @@ func timeRewinds(b *testing.B, nodes, rows int) {
 			}
 		})
 	}
+	return c, func() int64 { stop(); writers.Wait(); return writes.Load() }
+}
+
+func timeRewinds(b *testing.B, nodes, rows int) {
+	c, stopWriters := busyBank(b, nodes, rows)
+	defer stopWriters()
+	ctx := b.Context()
 	api, took := c.API(c.Nodes[0]), map[string][]time.Duration{}
 	timed := func(name string, do func()) {
 		time.Sleep(5 * time.Second)
@@ -74,7 +79,7 @@ func timeRewinds(b *testing.B, nodes, rows int) {
 			require.Equal(b, http.StatusOK, c.Get(c.Nodes[0], "bank", "/").Status)
 		})
 	}
-	b.ReportMetric(float64(writes.Load())/b.Elapsed().Seconds(), "writes/s")
+	b.ReportMetric(float64(stopWriters())/b.Elapsed().Seconds(), "writes/s")
 	for name, times := range took {
 		slices.Sort(times)
 		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-median-ms")

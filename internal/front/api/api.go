@@ -59,6 +59,7 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	// changing is read-locked by each deploy and restore that entered here.
 	changing sync.RWMutex
+	expiring sync.Map // the IDs that WatchExpiry watches
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -103,7 +104,7 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
-	a.handleAtHome(deployPattern, a.createInTurn, a.deploy)
+	a.handleAtHome(deployPattern, a.createForDeploy, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
 	a.handleAtHome("POST /v1/apps/{name}/backup/database", nil, a.dumpDatabase)
 	a.handleAtHome("POST /v1/apps/{name}/backup/data", nil, a.archiveData)
@@ -112,6 +113,8 @@ func New(opts Options) *API {
 	a.handleAtHome("GET /v1/apps/{name}/rewind", nil, a.previewRewind)
 	a.handleAtHome("POST /v1/apps/{name}/unarchive", a.createToUnarchive, a.unarchive)
 	a.handleAtHome(rewindPattern, nil, a.rewind)
+	a.handleAtHome("POST /v1/apps/{name}/points/present", nil, a.markForFork)
+	a.handleAtHome("POST /v1/apps/{name}/origin", a.createFork, a.fork)
 	a.handleAtHome(restorePattern, nil, a.restore)
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 

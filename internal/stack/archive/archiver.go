@@ -43,7 +43,7 @@ type Options struct {
 // Archiver uploads the points of the stacks that are at home on one node. Nothing ever waits for it.
 type Archiver struct {
 	Options
-	lineage     Lineage // set before any upload
+	lineage     Lineage // changes only while nothing is uploaded
 	storedFiles *expirable.LRU[string, struct{}]
 	queued      chan struct{}
 	keyFits     atomic.Bool
@@ -71,17 +71,22 @@ func New(opts Options) *Archiver {
 
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context) {
-	name, err := OwnLineage(ctx, a.Cluster.Directory)
-	for ; err != nil; name, err = OwnLineage(ctx, a.Cluster.Directory) {
-		if !wait.For(ctx, retryPause) {
-			return
-		}
+	followLineage(ctx, func() (string, error) { return OwnLineage(ctx, a.Cluster.Directory) }, a.runUnder)
+}
+
+func (a *Archiver) runUnder(ctx context.Context, lineage string) {
+	a.mu.Lock()
+	a.lineage = Lineage{a.Bucket, lineage}
+	for _, p := range a.stacks {
+		p.head = head{}
 	}
-	a.lineage = Lineage{a.Bucket, name}
+	a.mu.Unlock()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	for range uploadsAtOnce {
-		go a.work(ctx)
+		workers.Go(func() { a.work(ctx) })
 	}
-	go a.keepRoster(ctx)
+	workers.Go(func() { a.keepRoster(ctx) })
 	for ok := true; ok; ok = wait.For(ctx, a.Stacks.ChoreGap(surveyEvery)) {
 		for _, id := range a.Stacks.Held() {
 			a.survey(ctx, id)
@@ -89,7 +94,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 }
 
-// survey makes up for a lost note, and for the point that an upgrade or a deploy without writes has not made.
+// survey makes up for a lost note, and for the point that an upgrade or a deploy that was cut short has not made.
 func (a *Archiver) survey(ctx context.Context, id app.ID) {
 	state, err := a.Stacks.Peek(id)
 	if err != nil || !a.answersFor(id, state) {
@@ -224,10 +229,13 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 		status.Time = stored.Time()
 	}
 	points := state.History.Points
-	if at := slices.IndexFunc(points, func(p ledger.Point) bool { return p.ID > stored.ID }); at >= 0 {
-		status.Lag = max(time.Since(points[at].Time()), time.Millisecond)
+	later := points[slices.Index(points, stored)+1:]
+	if at := slices.IndexFunc(later, func(p ledger.Point) bool { return isAfter(p, stored) }); at >= 0 {
+		status.Lag = max(time.Since(later[at].Time()), time.Millisecond)
 	} else if len(points) == 0 {
 		status.Failure = "the app has no point to upload: see `tidewell history`"
+	} else if release, _ := state.Release(); release.Version != state.History.Newest().Version {
+		status.Lag = max(time.Since(release.Created), time.Millisecond)
 	}
 	return status
 }

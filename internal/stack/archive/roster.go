@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"path"
-	"reflect"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -40,6 +40,25 @@ func OwnLineage(ctx context.Context, dir *directory.Directory) (string, error) {
 	return string(entry.Value), err
 }
 
+// followLineage runs work under one name at a time. The cluster gets another if the shard that had it is made again,
+// and a node that kept to the old one would leave neither whole.
+func followLineage(ctx context.Context, read func() (string, error), work func(context.Context, string)) {
+	var working sync.WaitGroup
+	current, stop := "", func() {}
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		name, err := read()
+		if pause = surveyEvery; err != nil {
+			pause = retryPause
+		} else if name != current {
+			stop()
+			working.Wait()
+			under, cancel := context.WithCancel(ctx)
+			current, stop = name, cancel
+			working.Go(func() { work(under, name) })
+		}
+	}
+}
+
 // Roster reads the lineage's.
 func (l Lineage) Roster(ctx context.Context) (roster Roster, _ error) {
 	err := l.load(ctx, l.rosterPath(), &roster)
@@ -60,16 +79,13 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 	return err
 }
 
-// keepRoster is the work of one node of the first shard. It also writes one that has not changed now and then, over any that a stale node has left.
+// keepRoster is the work of one node of the first shard. It writes one that has not changed too: its time tells a destroyed app from a new one.
 func (a *Archiver) keepRoster(ctx context.Context) {
-	var stored Roster
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var err error
 		began := time.Now()
 		if a.isFirstUp(a.Cluster.Directory.Voters(0)) {
-			stored, err = a.saveRoster(ctx, stored)
-		} else {
-			stored = Roster{}
+			err = a.saveRoster(ctx)
 		}
 		a.mu.Lock()
 		if pause = rosterEvery; err == nil {
@@ -82,20 +98,17 @@ func (a *Archiver) keepRoster(ctx context.Context) {
 	}
 }
 
-func (a *Archiver) saveRoster(ctx context.Context, stored Roster) (Roster, error) {
+func (a *Archiver) saveRoster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
 	defer cancel()
 	if err := a.checkKey(ctx); err != nil {
-		return stored, err
+		return err
 	}
 	now := time.Now()
 	roster, err := a.Roster(ctx)
-	if roster.UnixMS = stored.UnixMS; err != nil || reflect.DeepEqual(roster, stored) && now.Sub(time.UnixMilli(stored.UnixMS)) < surveyEvery {
-		return stored, err
+	if err != nil {
+		return err
 	}
 	roster.UnixMS = now.UnixMilli()
-	if err := a.lineage.save(ctx, a.lineage.rosterPath(), roster); err != nil {
-		return Roster{}, err
-	}
-	return roster, nil
+	return a.lineage.save(ctx, a.lineage.rosterPath(), roster)
 }

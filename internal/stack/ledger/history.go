@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,15 +45,23 @@ type History struct {
 	// Releases are those that points name, and that the State has otherwise forgotten.
 	Releases []app.Release `cbor:"2,keyasint,omitempty" level:"5"`
 	// Bytes is about what the points took beyond the present, at the last Edit.
-	Bytes int64 `cbor:"3,keyasint,omitempty" level:"5"`
+	Bytes   int64   `cbor:"3,keyasint,omitempty" level:"5"`
+	Squeeze Squeeze `cbor:"4,keyasint,omitzero" level:"5"`
+}
+
+// Squeeze tells the owner when points last went for lack of room, and the latest label that has gone that way.
+type Squeeze struct {
+	UnixMS int64  `cbor:"1,keyasint,omitempty" level:"5"`
+	Label  string `cbor:"2,keyasint,omitempty" level:"5"`
 }
 
 // Edit is a change of the history. The owner decides it, so replicas need not agree on how points thin out.
 type Edit struct {
 	// Add, if it has a cause, is a new point. The replicas fill in all but its time, cause and label.
-	Add    Point    `cbor:"1,keyasint,omitzero" level:"5"`
-	Forget []uint64 `cbor:"2,keyasint,omitempty" level:"5"`
-	Bytes  int64    `cbor:"3,keyasint,omitempty" level:"5"`
+	Add     Point    `cbor:"1,keyasint,omitzero" level:"5"`
+	Forget  []uint64 `cbor:"2,keyasint,omitempty" level:"5"`
+	Bytes   int64    `cbor:"3,keyasint,omitempty" level:"5"`
+	Squeeze Squeeze  `cbor:"4,keyasint,omitzero" level:"5"`
 }
 
 // Find returns the latest point that has the ID or the label, or that was made by the time.
@@ -96,6 +105,18 @@ func (s State) FindRelease(version int) (app.Release, bool) {
 	return app.Release{}, false
 }
 
+// LargestDiskBytes is the highest limit since the oldest point, so that going back to a lower one does not drop the way forward.
+func (s State) LargestDiskBytes() int64 {
+	current, _ := s.Release()
+	largest := cmp.Or(current.Limits.DiskBytes, app.DefaultDiskBytes)
+	for _, release := range s.AllReleases() {
+		if len(s.History.Points) > 0 && release.Version >= s.History.Points[0].Version {
+			largest = max(largest, cmp.Or(release.Limits.DiskBytes, app.DefaultDiskBytes))
+		}
+	}
+	return largest
+}
+
 // Newest is zero if there is no point.
 func (h History) Newest() Point {
 	if len(h.Points) == 0 {
@@ -135,7 +156,7 @@ func (s *State) editHistory(index uint64, edit Edit) {
 		}
 		points = append(points, p)
 	}
-	s.History.Points, s.History.Bytes = points, edit.Bytes
+	s.History.Points, s.History.Bytes, s.History.Squeeze = points, edit.Bytes, cmp.Or(edit.Squeeze, s.History.Squeeze)
 	s.keepReleases(s.AllReleases())
 }
 

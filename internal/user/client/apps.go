@@ -59,6 +59,9 @@ type Status struct {
 	Archive *app.Archived `json:"archive,omitempty"`
 	// Details traces each part's latest start, and says why one has no image.
 	Details map[app.Part]host.PartStatus `json:"details"`
+	// Origin is zero unless the app is a fork.
+	Origin Origin         `json:"origin,omitzero"`
+	Off    []app.Activity `json:"off,omitempty"`
 	app.Background
 }
 
