@@ -113,31 +113,23 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, stack string) (relea
 		}
 	}
 	if class == Background && !s.Hurried(stack) {
-		putOff(ctx, func() bool { return s.wakesWantProcessors(stack) || s.disk.processors.delay(saveCPU) > harmlessDelay })
+		s.MakeWay(ctx, stack)
 	}
 	return s.jobs[class].admit(ctx, stack)
 }
 
-// A save takes about saveCPU. Few cores that are busy have no room for that, whoever uses them: it may be another node's wakes.
-const saveCPU, harmlessDelay = 200 * time.Millisecond, 25 * time.Millisecond
-
-// MakeWay puts a chore off while wakes want the processors.
+// MakeWay puts a save or a chore off while wakes want the processors, since it takes as much of them as a wake does.
 func (s *Scheduler) MakeWay(ctx context.Context, stack string) {
-	if s != nil {
-		putOff(ctx, func() bool { return s.wakesWantProcessors(stack) })
+	if s == nil {
+		return
 	}
-}
-
-func (s *Scheduler) wakesWantProcessors(besides string) bool {
-	const short = 0.5
-	return s.jobs[WorkingSet].expectedWait() > 0 || s.disk.processors.pressure() > short && !s.Alone(besides)
-}
-
-func putOff(ctx context.Context, while func() bool) {
-	const longest, recheck = 2 * time.Second, 50 * time.Millisecond
+	const longest, recheck, short = 2 * time.Second, 50 * time.Millisecond, 0.5
 	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
-	for while() && wait.For(ctx, recheck) {
+	wanted := func() bool {
+		return s.jobs[WorkingSet].expectedWait() > 0 || s.disk.processors.pressure() > short && !s.Alone(stack)
+	}
+	for wanted() && wait.For(ctx, recheck) {
 	}
 }
 

@@ -127,26 +127,13 @@ func TestASaveMakesWayForWakesButNotForEver(t *testing.T) {
 			return time.Since(began)
 		}
 		require.Zero(t, waited(newTwoSlots(), 100), "the processors have room")
-		large := newStarved()
-		large.disk.processors.count = 8
-		require.InDelta(t, 500*time.Millisecond+longestCompute, waited(large, 100), float64(100*time.Millisecond))
+		require.InDelta(t, 500*time.Millisecond+longestCompute, waited(newStarved(), 100), float64(100*time.Millisecond))
 		require.Equal(t, 2*time.Second, waited(newStarved(), 1000))
 
 		queued := newTwoSlots()
 		time.AfterFunc(300*time.Millisecond, admit(t, queued, "first"))
 		defer admit(t, queued, "second")()
 		require.InDelta(t, 300*time.Millisecond, waited(queued, 0), float64(100*time.Millisecond))
-	})
-}
-
-func TestASaveOnFewCoresMakesWayForOtherNodesToo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, began := newTwoSlots(), time.Now()
-		s.disk.processors.pressure = func() float64 { return max(1-time.Since(began).Seconds(), 0) }
-		release, err := s.Admit(t.Context(), Background, "idle")
-		require.NoError(t, err)
-		release()
-		require.InDelta(t, 750*time.Millisecond, time.Since(began), float64(100*time.Millisecond))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -142,7 +143,8 @@ func (l cgroupLayout) offered() ([]string, error) {
 func (l cgroupLayout) prepare(tree string, offered []string) error {
 	own := l.dirs["cpu"]
 	if !l.unified {
-		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(tenantsShares(own, autogroupSwitch)))
+		// By default all tenants together would weigh as much as one of the node's threads.
+		return writeControl(filepath.Join(own, tree, "cpu.shares"), strconv.Itoa(min(1024*runtime.NumCPU(), 1<<18)))
 	}
 	err := handDown(own, offered)
 	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // members may fork meanwhile
