@@ -254,6 +254,7 @@ func (r *run) progress(format string, args ...any) {
 
 // record adds a sample to a series, or only shows its miss if the series is "".
 func (r *run) record(series string, s *stack, sample report.Sample) {
+	sample.Tags = append(sample.Tags, "v"+trialVariant)
 	if sample.Miss != "" {
 		r.say("%s: %s after %.0f ms: %s", s.name, sample.Miss, sample.WaitMS, sample.Detail)
 	}

@@ -33,7 +33,7 @@ type arrival struct {
 }
 
 func (r *run) planStorm(stacks []*stack, surgePercent int) []arrival {
-	dice, window := newDice(r.dice.Uint64()), r.Window
+	dice, window := newDice(r.nextTrial()), r.Window
 	within := func(d time.Duration) time.Duration { return time.Duration(dice.Int64N(int64(d))) }
 	count := len(stacks)
 	plan := make([]arrival, count)
@@ -45,7 +45,7 @@ func (r *run) planStorm(stacks []*stack, surgePercent int) []arrival {
 		}
 	}
 	for i := range plan {
-		a := arrival{stack: stacks[order[i]], due: time.Second + within(window-time.Second), requests: 1, savedAt: -1, seed: dice.Uint64()}
+		a := arrival{stack: stacks[order[i]], due: time.Second + within(window-time.Second), requests: 1, savedAt: -1, seed: r.dice.Uint64()}
 		if i < (count*surgePercent+50)/100 {
 			a.due = within(time.Second)
 		} else if i >= count-count*beingSavedPercent/100 {
