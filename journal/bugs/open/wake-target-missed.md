@@ -15,5 +15,6 @@ The likely cause is that a part is loaded whole even where its working set would
 
 **Cause.** In `full-storm` the slowest tenth spends 250 to 680 ms in the app's faults, and the worst tenth has 1,400 to 2,900 on the disk: the heaps are too large to load whole. [Loading their skeleton](../../design/skeleton.md) has since taken a fifth off such chains. A full collection of 2 GB still takes 1.6 s, and 0.7 at the disk's speed.
 In `mixed-storm` it spends about half in the app's and the servers' faults, and a third in the rebuild and its pages. In `variety` no one step leads. [storm-roofline](../../design/storm-roofline.md) has the floors.
+`small` is [short of processors](../../design/node-and-tenants.md): its median is 0.9 of `193cba1`'s, and its slowest wake took 563 ms of 90 on a quiet host, and 1,007 on a busy one. Starved further, it [refuses requests](../../runs/small-failover-sweep.md).
 
 **Test.** `load/storm_misses_target.py` in `test/known`, expected to fail. It is a small storm on two cores; `tidelab bench` has the real ones.
