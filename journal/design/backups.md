@@ -83,3 +83,20 @@ definition the operators that it has now, or fails and names it. These go in `se
 does not count against its disk limit, which is three times as high for that while. The input may pause for 2 minutes, and the load may take a day. Then commands and backups are ended, the app is stopped, both are swapped
 in, and the app boots; requests are [held](../../docs/proxy.md#limits) for that. What it wrote before is replaced. If anything fails or the connection is lost before the swap, nothing has changed. A swap that has begun goes on, and `tidewell logs` shows it. If the node dies, the app next finds both replaced, or neither.
 The name `/data/.tidewell-restore` is the platform's, and no listing shows it. The cache stays as it is; `tidewell redis shop FLUSHALL` clears it.
+
+## What a restore skips or changes
+
+| A dump may be | |
+|---|---|
+| In any format | Plain, custom, tar or directory, or `pg_dumpall` of one database. A plain one must end with `pg_dump`'s last comment. |
+| Made with | `--clean`, `--create`, `--inserts` (up to 64 MiB a statement), `--schema`, owners and grants |
+| Compressed | gzip, zstd, xz, bzip2 or LZ4 |
+| Saved on Windows | A byte order mark, UTF-16 or CRLF, in the plain format |
+| From a later PostgreSQL | In the plain format, if it uses no later feature. The others need a `pg_restore` on the node that reads them. |
+
+`restore` names what it skips. It always skips owners, grants, roles, tablespaces, subscriptions, and the database's name and locale.
+It skips an extension, event trigger, publication, comment or setting that the server refuses, such as `pg_stat_statements`. Any other
+error ends the restore, also in a view that needs a skipped extension or a policy that names another role.
+A check or foreign key that old rows no longer pass, such as one that reads the clock, comes back as `NOT VALID`; a partitioned table's key then moves to its partitions. A materialized view is refreshed, under the app's policies if it forces row security, and comes back unpopulated if that fails.
+If the app has a function that catches errors, the views that call its functions are refreshed again, once the others have rows.
+Settings from `ALTER DATABASE` and `ALTER ROLE` stay, unless the backup sets them too, or one of them may be what keeps the app from logging in, or the present database does not start; the restore then says so. Indexes and materialized views are filled under them.
