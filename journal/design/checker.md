@@ -331,3 +331,20 @@ A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB
 | `epoch` | `one-writer` |
 | `fsync` | `linearizable` |
 | `spend` | `images` |
+
+## Promises that other tests cover
+
+| Promise | Tested in |
+|---|---|
+| 500 ms at p99 in a storm of large apps | [The benchmarks](../../docs/performance.md) |
+| A stale or foreign image never runs, no program sees a [damaged page](../../docs/images.md#damage), and the stack boots within 10 s | `test/e2e`, `test/faults`, `test/compat` |
+| Damaged logs and volumes are mended; a node that stays down is replaced | `test/faults`, `internal/lab/sim` |
+| A part never outlives its pager | `test/faults` |
+| Forks, `mremap`, timers and unread bytes come back as they were; state that cannot be saved is named | `internal/engine/pager`, `internal/host/link`, `test/compat` |
+| Limits, quotas, the sandbox and closed addresses | `test/compat`, `test/e2e`, `internal/host/sandbox`, `internal/host` |
+| A lagging replica catches up by what has changed; one tenant cannot fill a disk | `test/faults`, `internal/lab/sim` |
+| A durable cache keeps every job that Sidekiq or BullMQ has queued, through kills and power cuts | `test/e2e`, long |
+| A renewal, or a prepared change of kernel, keeps the cache's keys | `test/ops` |
+| A stack stays awake for a job, and wakes for the next one even if its home has died | `test/e2e` |
+| A failed deploy leaves the old version serving; names, domains, backups and `destroy` | `test/e2e`, `test/faults` |
+| `recover`, rolling upgrades, tokens and HTTPS | `test/ops` |
