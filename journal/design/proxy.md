@@ -144,3 +144,12 @@ pings the home before each request, unless the app has answered within the last 
 
 A home whose app has stopped meanwhile hands the request back, unless it has such a body, which waits there. If a home dies after a request was sent to
 it, the entry cannot tell whether the app got the request, and answers `502`.
+
+## When a connection is used again
+
+A request gets a new connection
+unless it follows, within 25 ms, a `GET` on the same client connection with the same `Cookie` and `Authorization`. That `GET` must have had no body, a status
+other than 204 and 304, and no proxy in front: no `--trusted-proxy`, `Via`, `Forwarded` or `X-Forwarded-*`.
+
+A request with a body carries `Connection: close` if it is at most 4 KiB with its header, except a `POST`, `PUT` or `PATCH` of over 1 KiB. An app that answers any other with a body
+must read it or close the connection.

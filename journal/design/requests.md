@@ -61,3 +61,13 @@ rounds and is renewed by the next good one. Requests without a response header e
 The ACME library stores the new key, and then the certificate. A test that stops it at each write confirmed that the mismatched pair neither loads nor is replaced.
 Reusing the key for ever would avoid that but end its rotation, and one entry for both would hide renewals from nodes of the earlier release. So the old key is copied aside first, and a load
 returns whichever key fits. If none does, the key counts as missing, which also mends a domain that is broken already.
+
+## When a client that has left is noticed
+
+An HTTP/1 client may shut down its sending side after a request, and still gets its answer. A client that has left looks the same until the proxy writes to it.
+
+| The client | The app's connection is closed |
+|---|---|
+| Resets the connection or its HTTP/2 stream, or closes it in an event stream | At once; within a second if it had sent bytes that are still unread |
+| Closes it before the response has begun | Once the request is 5 s old. To find out, the proxy sends the first bytes of the status line early. |
+| Closes it in a response | At once if the request is 5 s old, else when the app next writes, or TCP's keep-alive fails |
