@@ -65,3 +65,38 @@ The plan for long sleeps was to run children, with their timed waits cut short, 
 ruled it out before it was built. Its master reads one check-in and then kills every other worker whose wall-clock
 check-in is too old, so no order saves more than one worker. The wall clock has no namespace. gunicorn needs nothing: it
 looks at the change time of a temporary file, which a restore makes anew.
+
+## Sleep and wake, step by step
+
+### The stub
+
+Pid 1 is a generated program with one thread and no stack. It reaps orphans and runs tables that the node sends it. It
+stays root; everything else in the namespace has the tenant's uid, no capabilities and `no_new_privs`. The part ends
+when its main process does.
+
+The stub holds a copy of every userfaultfd. If the node dies, even by SIGKILL, the stub kills and reaps the other
+processes before it closes those copies. Until then a process that needs a page blocks; it does not read zeros.
+A child that is forked just as the node dies may have no such copy yet. Nothing that it does can leave the sandbox, since every way out runs through the node.
+
+### Sleep
+
+1. **Freeze.** Every thread is stopped with ptrace, parents first, until a walk of the tree matches the namespace's
+   `/proc`. Forks, exits and signals may happen meanwhile. After 2 s the freeze is abandoned and all run on.
+   A thread that is reading the clock runs on until it has done so. So does one in a [blocking transfer](../../docs/compatibility.md#blocking-transfers): each thread is kept from running while the node looks.
+2. **Inspect.** The node reads `/proc`, and each thread runs a short table for what only it can ask.
+3. **Write.** Changed pages and the process state become the next image. Pages that were given back with `MADV_FREE` are dropped, unless forks share them.
+
+None of this harms the processes, so a thaw can come at any moment. A frozen tree that is killed, or whose node dies,
+runs no further instruction.
+
+### Wake
+
+The node starts to read the image while it claims a sandbox, and then writes one table to shared memory.
+The stub forks a builder, which takes the tenant's uid, opens the mapped
+files and forks the tree. Every process and thread then rebuilds itself in parallel and waits at a futex. Resuming opens
+the futex, and the node leads each thread back into its system call with ptrace, so that a signal with a handler ends that call, and an ignored one does not. A rebuilt tree that is never resumed has run none
+of its own code, so its image is still good.
+
+Paths in an image are opened inside the sandbox, as the tenant, with magic links refused. The few calls that a rebuild
+needs and the sandbox denies, such as `clone3`, pass its seccomp filter only with a per-stub secret. The node wipes the
+secret from the table before the tenant runs.
