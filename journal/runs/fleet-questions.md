@@ -14,7 +14,7 @@ One machine holds 500 nodes, but they share its disk, its page cache and its ker
 | 5 | Do 15,000 stacks wake within a minute on those, at what p99, and with every acknowledged write kept when machines die at the peak? | All of the above | 250, 4 or 5 |
 
 Questions 0 to 3 are four separate clusters, which run side by side. The study's first question also asked for HTTPS. That adds round trips and no work for the disk, and `far` has [counted them](../design/round-trips.md), so it is left out.
-The last runs only if 0 and 4 say that it will work. [The recipe](fleet-recipe.md) has the commands.
+The last runs only if 0 and 4 say that it will work. [The recipe](fleet-recipe.md) has the commands, and [its own page](whole-fleet.md) the result.
 
 ## The machines
 
@@ -39,6 +39,9 @@ The share fits: at least 5.0 GB of memory and 5.7 of disk were left. Two machine
 - `sleep` on a stack that had died awake said that "its home keeps moving". It now says that the home does not answer.
 - The driver prepared for the reboot only after repair, so 69 more stacks woke from images in their audit, which rightly refused to count them.
 
+Again at `ff5fe329`, with five cores each and all the fixes on this page: p50 137 and p99 ~682, and with the kill 151 and ~973. None of the 1,440 wakes was refused or cold, repair was done within 79 s,
+and all 2,261 replicas had every write. The hosts took more away this time, 7% of the median machine. Evening out made 1,461 moves for 57,000 replicas before the first storm, or one in 40, where run 4 had made one in four.
+
 ## 1. Full-size wakes
 
 `aae27048`: six nodes and 24 stacks, with heaps of 0.5, 1 and 2 GB, 200 MB in PostgreSQL and 100 in Redis. Each machine's four woke within 16 s, in eight storms.
@@ -50,6 +53,20 @@ The share fits: at least 5.0 GB of memory and 5.7 of disk were left. Two machine
 
 **Nine of 192 took over 500 ms,** five of them on one machine whose host took 10 to 17% away. No wake was refused, but 10 of 7,592 next requests were, in the first two storms, because "earlier requests still wait for the disk".
 The first storm's slowest tenth spent 459 of 1,002 ms in the app's faults and 413 running. The way to the home cost 6 to 11 ms, and the claim 1 or 2: real disks and a network add little.
+
+## 2. Wakes during repair
+
+`ff5fe329`: 36 nodes and 180 stacks, with heaps of 32 to 128 MB and 100 MB in PostgreSQL. One machine was killed in the storm, with `--repair-after=5s`.
+
+| | Wakes | p50 | p90 | Slowest |
+|---|---|---|---|---|
+| Before the kill | 80 | 169 | 310 | 556 |
+| Their home was killed | 11 | 260 | 494 | 955 |
+| Once repair was due | 77 | 375 | 1,116 | 3,432 |
+
+**They survive, at twice the wait, and over three times at p90.** None was refused or cold, repair was done within 71 s, and all 639 replicas had every write. The slowest tenth spent 705 of 1,257 ms in `pages`.
+Tasks waited for a core up to 51% of the time and for the disk at most 10%, so copies and their tunnel probably took the two cores.
+The first try, at `aae27048`, said nothing of this: repair was blocked as in run 0, and the driver, waiting for one stack's files, missed its timetable.
 
 ## 3. A bad network
 

@@ -86,7 +86,7 @@ More of that second run:
 
 ## Idle nodes, step by step
 
-As of `a844b84`, by the [method in the manual](../../docs/scale.md#an-idle-node), but with no zones, three nodes to a machine and `GOGC=10`.
+As of `a844b84`, by the [method below](#an-idle-node), but with no zones, three nodes to a machine and `GOGC=10`.
 
 | Nodes | Apps | Step took | MB | % of a core | Connections | Messages/s |
 |---|---|---|---|---|---|---|
@@ -186,3 +186,62 @@ In the largest run:
 - The test network delays the first packet between two machines. That delay is in the figures, and was not measured apart.
 - The machines had two different kernels, so a stack that moved between them cold-started.
 - One stack lacked a seeded row during set-up. A fault in that run's reference app explains it, but a lost write is not ruled out.
+
+## What the manual gave until [the whole fleet](whole-fleet.md) ran
+
+### An idle node
+
+As of `cbfbbb68` on 8 cores, with data in memory:
+
+    GOMAXPROCS=2 GOGC=25 TIDEWELL_TOKEN=... bin/tidelab fleet curves --dir /var/tmp/fleet --nodes 250 --apps 40000 \
+        --rest 60s --per-machine 1 --zones 3 --double --node-flag=--repair-after=30s --node-flag=--no-cgroups
+
+From the kernel's counters: the median, and the worst node in brackets. Memory counts the program's shared pages in full.
+
+| Nodes | Apps | MB | % of a core | Connections | Messages/s |
+|---|---|---|---|---|---|
+| 250 | 0 | 36 (44) | 0.13 (0.26) | 21 (63) | 4.9 (7.0) |
+| 250 | 40,000 | 40 (54) | 0.22 (0.69) | 21 (43) | 4.8 (6.7) |
+| 3,078 on 171 machines, as of `a844b84`; 18 sampled | 0 | 41 | 0.46 (0.74) | 18 | |
+
+The fullest node held 1.05 times the mean of 480 replicas, and 1.17 times the mean 26 minutes after a doubling. With 40,000 replicas on one node, repair makes 100 a second,
+but that node [can take 6 to 14% of a core](../design/even-placement.md#measured) when idle.
+
+### Joining
+
+3,000 member lists that start together from three seeds, on one 32-core machine, list each other in 19 to 27 s (three runs), at 0.13 s of CPU each:
+
+    go test ./internal/cluster/member -run '^$' -bench Join -benchtime 1x -nodes 3000
+
+### Wakes and faults on 16 two-core machines
+
+As of `105ef30`, by [`tidelab fleet run`](../../docs/scale.md#running-a-fleet): 48 nodes in three zones, 6,400 registered apps and 240 stacks, with heaps of 64, 128 and 256 MB, 25 MB in PostgreSQL and 12 in Redis. The machine that lost power had stacks of half that size.
+Four machines pretended to have another processor. Their network is a tunnel that runs on the same cores. Times are in ms, and a p99 of 240 wakes is rough.
+
+| Storm | p50 | p90 | p99 | Longest | Refused or cold | Next requests: p50, p99 |
+|---|---|---|---|---|---|---|
+| Even; each stack's first wake | 370 | 1,166 | **2,890** | 3,301 | 0 | 58, 1,265 |
+| Even | 246 | 584 | **1,286** | 2,188 | 0 | 51, 2,694; 21 of 5,681 were refused |
+| Sharp | 327 | 1,139 | 2,728 | 4,766 | 0 | 60, 2,668 |
+
+| | |
+|---|---|
+| Until all nodes listed each other | 1.7 s |
+| A machine's processors in an even storm | median 31% busy, most 67%. Its host took away 3% of the time, and at most 23% |
+| A machine's busiest node then | median 12% of a core, 256 MB and 169 connections; most 23%, 306 MB and 190 |
+| Faults: one machine each | No lost or doubled write, stale read or needless loss of a cache, in 22,869 acknowledged writes and 34,031 requests |
+| Longest outage; slowest refusal | 3.4 s; 4.9 s |
+| Wakes under that load, with no fault in force | **15 of 105** took over 500 ms |
+| Audit | All 240 stacks and 36 test stacks answered, with every acknowledged write |
+| From the destruction until every app had three replicas | 73 s, with `--repair-after=30s` |
+
+The 500 ms is missed. The slowest wakes spent most of their time in page faults, on the machines whose hosts took most time away.
+
+### The largest run
+
+As of `e3fa5e6`, which predates today's pager and scheduler: 3,308 nodes on 827 one-core machines, with about 330,000 registered apps. 2,880 recorded wakes of light stacks (heaps of 8 to 32 MB) in 50 s took
+336 ms at p50 and 1,813 at p99, with 4 cold starts, 1 failure and no wrong answer. During set-up [one stack lacked a seeded row](../bugs/fixed/missing-row-in-fleet-run.md): that run's app does the same on plain PostgreSQL, and 3,007 seedings under faults lost nothing.
+[The journal](#wakes) has the method and its gaps.
+
+Earlier commits also [lost 5% of their machines under load](#losing-machines-under-load), with 120 and 684 nodes. No answer was wrong, but overloaded nodes
+refused later than 5 s, and three stacks of the larger run [stayed silent](../bugs/fixed/silent-stacks-in-fleet-run.md), probably for lack of a quorum.

@@ -1,0 +1,52 @@
+# The whole fleet
+
+Topic: Tests and measurements. 15,000 stacks woke within a minute on 3,000 nodes with 400,000 apps: no write was lost with 13 machines killed, and p99 was 923 ms, or 1,755 with the kill. Stands: yes.
+
+One run of `7103f8ea`, by [the recipe](fleet-recipe.md), after [four smaller questions](fleet-questions.md). [docs/scale.md](../../docs/scale.md#the-whole-fleet) has its figures. It held 250 machines for 22 minutes, or 450 core-hours; the smaller runs took 197.
+**Only 15,711 apps had started:** 8,250 stacks with a heap of 16 MB, 4,500 with 32 and 2,250 with 64, and 711 test stacks. Processors differ by up to a factor of two between machines, and the tunnels' speed between runs.
+
+## What the wakes waited for
+
+The mean critical path, in ms.
+
+| | Wait | `route` | `claim` | `rebuild` | `pages` | `timers` | `late-servers` | Faults | `running` |
+|---|---|---|---|---|---|---|---|---|---|
+| First storm: all | 187 | 22 | 3 | 38 | 48 | 7 | 27 | 5 | 35 |
+| Its slowest 1% | 1,277 | 152 | 21 | 247 | 411 | 35 | 156 | 59 | 180 |
+| With the kill: all | 268 | 38 | 5 | 52 | 76 | 10 | 35 | 6 | 43 |
+| Its slowest 1% | 2,475 | 318 | 46 | 397 | 814 | 94 | 253 | 43 | 494 |
+
+Every step grows by about the same factor, so the tail is a lack of processors and no one wait. The first storm, by what the host took away from the machine that made and called the stack:
+
+| Taken away | Wakes | p50 | p99 |
+|---|---|---|---|
+| Under 5% | 5,040 | 118 | 502 |
+| 5 to 14% | 6,960 | 145 | 757 |
+| More | 3,000 | 207 | 1,467 |
+
+The fleet's size adds little: twelve such machines had a p50 of 137 with an earlier build. **Repair costs more than the kill does.** Wakes whose home lived had a p99 of 739 ms before the kill, 1,002 in the next 15 s, and 2,842 once 62,379 copies were due.
+The default `--repair-after` would have kept those out of this storm, but not out of a later one. Copies yield to the wakes of their own node only, and here twelve nodes share five cores; that is the likely cause, and was not tested.
+
+## What went wrong
+
+- **One test stack booted, with an empty cache, 20 s after the kill,** and had been silent for 10.1 s. Its home lived, and logged that it no longer owned the stack. That breaks three verdicts once each: `takeover`, `memory-kept` and `cache-kept`.
+  It fits [a starved node's boot](../bugs/open/starved-node-boots.md), but was not traced. It lost no write.
+- 684 next requests were refused, 319 of them for stacks of the killed machines. The nodes' commonest reason, 496 times, was "the app gets more requests than it can answer".
+- 8 answers in the storms and 15 in the first audit lacked `Tidewell-Wake`, though their stacks had been put to sleep. They were right, and count as misses. Whether something woke those stacks early, or the header was lost, is not known.
+- Of 293 requests to stacks that had died awake, three got no answer in 30 s. Two followed a 503, and the driver's retry can enter at a dead machine. The third is unexplained. All three stacks passed both audits.
+- A node logged one image as unusable, for a missing file, in the second after the kill. Its stack had been made on a killed machine.
+- Evening out made 47,971 moves for 1.2 million replicas before the kill, and had fallen to 3 a minute before the first storm. After the kill it made 21,194, and rested again within five minutes. The survivors then held 344 to 670 replicas, with a mean of 422.
+  **29 of 2,844 held over 1.3 times that mean.** A zone that has lost 13 of 83 machines must hold 1.13 times the mean. Why those rest higher was not found.
+
+## What is shown of the fleet, and where
+
+| | State |
+|---|---|
+| Repair does not fill the disks | [Shown](../design/repair-brake.md#measured) for the outage. After it, the six-node case refused 9 inserts of 16, before placement was evened |
+| A crawler, the ports, certificates and systemd | [The testers' scripts](earlier-finds.md) say so, but for [the overloading app's own downloads](../bugs/open/full-link-cuts-downloads.md). That page does not name `tenant_spends_orders` |
+| `overload` | [Met](../design/overload.md), in the short form on a quiet machine |
+| `far` | [Met](../design/round-trips.md) for wakes. An awake app takes 1.9 to 2.1 round trips, and 4.3 after a second's pause |
+| Two zones' outages in turn, on 66 nodes | [Shown](../design/repair-brake.md#measured) |
+| The balance at 250 nodes, and after a doubling | [Shown](../design/even-placement.md#measured), but stopped before it rested. At `7103f8ea`, 12 nodes with 1,920 apps were doubled: after 183 s no replica moved for a minute, and the fullest had 1.10 times the mean |
+| The fleet's run and its audit | Here. The 500 ms is missed |
+| A node's idle cost at 40,000 replicas | [Not met](../bugs/open/many-replicas-idle-cost.md) |
