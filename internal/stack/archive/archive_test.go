@@ -67,13 +67,16 @@ func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
 			require.NoError(t, err)
 			return ids
 		}
-		require.NoError(t, a.saveRoster(ctx))
+		saved, err := a.saveRoster(ctx)
+		require.NoError(t, err)
+		require.Equal(t, rosterEvery, saved.pause())
 		time.Sleep(time.Second)
 		brief := link{At: ledger.Points{{ID: 1, UnixMS: time.Now().UnixMilli()}}}
 		require.NoError(t, l.save(ctx, l.pathOf("brief.a", place{Point: 1, First: 1})+linkSuffix, brief))
 		require.Equal(t, []app.ID{"brief.a"}, chosen())
 		time.Sleep(rosterEvery)
-		require.NoError(t, a.saveRoster(ctx))
+		_, err = a.saveRoster(ctx)
+		require.NoError(t, err)
 		require.Empty(t, chosen())
 	})
 }

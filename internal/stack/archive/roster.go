@@ -17,8 +17,8 @@ import (
 
 const (
 	lineageKey = "archive-lineage"
-	// The roster is read every rosterEvery, or less often if that would take more than one part in rosterShare of the time.
-	rosterEvery, rosterShare = 10 * time.Second, 20
+	// The roster is read every rosterEvery, or less often if it is large. How long it took does not count, since one slow call would put off the next.
+	rosterEvery, pausePerEntry = 10 * time.Second, time.Millisecond
 )
 
 // Roster is what the directory held at a time.
@@ -27,6 +27,10 @@ type Roster struct {
 	Apps    map[app.ID]bool   `cbor:"2,keyasint"`
 	Domains map[string]app.ID `cbor:"3,keyasint"`
 	Tokens  [][]byte          `cbor:"4,keyasint"`
+}
+
+func (r Roster) pause() time.Duration {
+	return min(max(rosterEvery, time.Duration(len(r.Apps)+len(r.Domains)+len(r.Tokens))*pausePerEntry), surveyEvery)
 }
 
 // OwnLineage returns the cluster's name in any archive, which the first caller makes up.
@@ -82,14 +86,15 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 // keepRoster is the work of one node of the first shard. It writes one that has not changed too: its time tells a destroyed app from a new one.
 func (a *Archiver) keepRoster(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause); {
+		var saved Roster
 		var err error
 		began := time.Now()
 		if a.isFirstUp(a.Cluster.Directory.Voters(0)) {
-			err = a.saveRoster(ctx)
+			saved, err = a.saveRoster(ctx)
 		}
 		a.mu.Lock()
-		if pause = rosterEvery; err == nil {
-			a.rosterDue, pause = time.Time{}, min(max(pause, rosterShare*time.Since(began)), surveyEvery)
+		if pause = saved.pause(); err == nil {
+			a.rosterDue = time.Time{}
 		} else if a.rosterDue.IsZero() {
 			a.rosterDue = began
 			a.Logger.Warn("names, domains and tokens were not archived; it will be tried again", "error", err)
@@ -98,17 +103,17 @@ func (a *Archiver) keepRoster(ctx context.Context) {
 	}
 }
 
-func (a *Archiver) saveRoster(ctx context.Context) error {
+func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
 	defer cancel()
 	if err := a.checkKey(ctx); err != nil {
-		return err
+		return Roster{}, err
 	}
 	now := time.Now()
 	roster, err := a.Roster(ctx)
 	if err != nil {
-		return err
+		return Roster{}, err
 	}
 	roster.UnixMS = now.UnixMilli()
-	return a.lineage.save(ctx, a.lineage.rosterPath(), roster)
+	return roster, a.lineage.save(ctx, a.lineage.rosterPath(), roster)
 }

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank B.
 
-**Found by** the tester of the archive, a model, before any release had it. All six were found by reading, and the first five then shown on real nodes.
+**Found by** the tester of the archive, a model, before any release had it. Six were found by reading, and the first five then shown on real nodes. The last was read out of one failed run against SeaweedFS.
 
 | What a user saw | Cause | Fix | Test |
 |---|---|---|---|
@@ -12,6 +12,7 @@ Status: fixed. Rank B.
 | An app came back that had been destroyed 30 s before the loss | It had lived between two readings of the roster. That was not written again, so the app looked newer than it | Every reading is written | `TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed` |
 | A node died in a restore, and a deploy of that name got its `/data` without its database | Nothing marked the half | The directory notes a restore before its first write. A first deploy is refused, and clears it away | `TestNoAppRunsOnHalfARestore` |
 | After a shard was made again, neither of two lineages would have had every app's latest point | A node read the lineage only at its start | It reads it every 10 minutes, and begins again under a new one | `TestANodeLeavesALineageThatTheClusterHasLost` |
+| A new domain was not archived within the test's patience | The roster's pause was 20 times its last duration, so one slow write put it off for minutes, with no lag shown | The pause follows its size | `TestAThousandAppsComeBackFromS3`; none slows the store on purpose |
 
 **A wrong guess.** `recover` was expected to take IDs back too. It skips 2³² of them, and the archive followed it rightly.
 
