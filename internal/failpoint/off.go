@@ -7,6 +7,9 @@ import "time"
 // Hit marks a named step.
 func Hit(string) {}
 
+// HitFor is Hit for a step of one app.
+func HitFor(_, _ string) {}
+
 // Removed reports whether a test took the guard out.
 func Removed(Guard) bool { return false }
 

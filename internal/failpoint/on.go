@@ -48,6 +48,12 @@ func Hit(step string) {
 	}
 }
 
+// HitFor is Hit for a step of one app, which a test can also arm for that app alone, as STEP@APP.
+func HitFor(app, step string) {
+	Hit(step)
+	Hit(step + "@" + app)
+}
+
 func holdWhileExists(path string, limit time.Duration) {
 	for began := time.Now(); time.Since(began) < limit; time.Sleep(time.Millisecond) {
 		if _, err := os.Stat(path); err != nil {

@@ -293,7 +293,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 			in.host.opts.Logger.Warn("an app's read-only files will get new device numbers at its wake", "stack", in.spec.ID, "error", err)
 		}
 	}
-	failpoint.Hit("saved." + string(name))
+	failpoint.HitFor(in.spec.ID.Name(), "saved."+string(name))
 	trusts := proc.volume == app.Web && !proc.predatesProxy
 	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts}, err
 }

@@ -78,7 +78,7 @@ func doubleActivation(t *testing.T, steps []string) (old *dev.Node, twins []*twi
 		if i == len(twins)-1 {
 			action = "stop"
 		}
-		trap := c.Arm(old, w.step, action)
+		trap := c.Arm(old, w.step+"@"+w.name, action) // a stack that is held at one part goes on saving the others
 		w.slept = w.sleepInto(trap, old)
 		traps = append(traps, trap)
 	}

@@ -54,23 +54,23 @@ func (e *Epoch) Save(ctx context.Context, stop, hurried bool) (err error) {
 	}
 	e.noteDevice(seal.Sealed)
 	seal.Sealed.WakeBytes += e.WakeBytes.Load()
-	failpoint.Hit("sleep.saved")
+	failpoint.HitFor(e.ID.Name(), "sleep.saved")
 	return e.Flush(ctx) // a part that could not be captured has written its files as it stopped
 }
 
 // freeze stills the parts, and commits all that they have written.
 func (e *Epoch) freeze(ctx context.Context, instance Instance) error {
 	e.Pool.CloseIdle()
-	failpoint.Hit("sleep.freezing")
+	failpoint.HitFor(e.ID.Name(), "sleep.freezing")
 	if err := instance.Freeze(ctx); err != nil {
 		return fmt.Errorf("freeze: %w", err)
 	}
 	e.draft.frozen = instance
-	failpoint.Hit("sleep.frozen")
+	failpoint.HitFor(e.ID.Name(), "sleep.frozen")
 	if err := e.Flush(ctx); err != nil {
 		return err
 	}
-	failpoint.Hit("sleep.flushed")
+	failpoint.HitFor(e.ID.Name(), "sleep.flushed")
 	return nil
 }
 
@@ -93,14 +93,14 @@ func (e *Epoch) Seal() error {
 	seal := e.draft.seal
 	e.noteLoss(seal.Sealed)
 	seal.Failure = e.Failure(e.State())
-	failpoint.Hit("sleep.sealing")
+	failpoint.HitFor(e.ID.Name(), "sleep.sealing")
 	seal.Unwell = e.Unwell.Load()
 	committed := e.tenure.Append(e.sealRecord(seal))
-	failpoint.Hit("sleep.proposed")
+	failpoint.HitFor(e.ID.Name(), "sleep.proposed")
 	if err := <-committed; err != nil {
 		return err
 	}
-	failpoint.Hit("sleep.sealed")
+	failpoint.HitFor(e.ID.Name(), "sleep.sealed")
 	return nil
 }
 
