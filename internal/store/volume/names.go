@@ -47,7 +47,6 @@ func (f *fileSystem) attach(dir *node, name string, n *node) {
 func (f *fileSystem) detach(dir *node, name string, n *node) {
 	f.putEntry(dir, name, entry{})
 	f.countName(dir, n, -1)
-	f.deletedAt = time.Now()
 }
 
 func (f *fileSystem) countName(dir, n *node, delta int) {

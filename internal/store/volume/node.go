@@ -3,6 +3,7 @@ package volume
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // node is an inode that the kernel holds, or that has changes not yet applied.
@@ -25,6 +26,8 @@ type node struct {
 	grownBytes     uint64 // see Overdraft
 	synced         bool   // by a program, since the kernel learned of it
 	stored         bool   // it is older than that
+
+	awaitedUntil time.Time // see roomIsComing
 
 	blocks map[uint64]pending[[]byte]
 	// loose are blocks of the open batch that were written in part. They are whole and still change

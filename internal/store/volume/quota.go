@@ -2,7 +2,6 @@ package volume
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,7 +25,7 @@ const (
 	fullBytes = 1 << 20
 
 	// forgetPatience bounds the wait for the kernel to say that nobody has a deleted file open.
-	forgetPatience = 100 * time.Millisecond
+	forgetPatience = 2 * time.Second
 
 	diskReadingGap  = 20 * time.Millisecond
 	diskReadingLife = 10 * time.Second // longer than other nodes take to report
@@ -37,7 +36,6 @@ type limits struct {
 	quotaBytes   int64
 	writeThrough bool // see cache.go
 	takingDirty  bool
-	deletedAt    time.Time
 
 	// Other replicas report their disks only now and then, so what was taken since the last change counts too.
 	diskFree, takenSince int64
@@ -76,11 +74,20 @@ func (f *fileSystem) leastRoom() int64 {
 	return min(quota, disk)
 }
 
-// roomIsComing reports whether a file was deleted just now and still counts. The kernel
-// forgets it in the background, but the program expects the room as soon as unlink returns.
-func (f *fileSystem) roomIsComing() bool {
-	return time.Since(f.deletedAt) < forgetPatience &&
-		slices.ContainsFunc(f.cachedFiles(), func(number uint64) bool { return f.nodes[number].links == 0 })
+// roomIsComing reports whether a deleted file, other than the one in use, still counts and may be closed. The kernel
+// forgets it in the background, but the program expects the room as soon as unlink or close returns.
+// Each file is waited for once, from when its room is first needed.
+func (f *fileSystem) roomIsComing(inUse uint64) (coming bool) {
+	now := time.Now()
+	for _, number := range f.cachedFiles() {
+		if n := f.nodes[number]; n.links == 0 && number != inUse {
+			if n.awaitedUntil.IsZero() {
+				n.awaitedUntil = now.Add(forgetPatience)
+			}
+			coming = coming || now.Before(n.awaitedUntil)
+		}
+	}
+	return coming
 }
 
 // checkRoom refuses growth beyond the limits.

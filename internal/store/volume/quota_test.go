@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -51,6 +53,20 @@ func TestRoomComesBackAtOnce(t *testing.T) {
 			require.Greater(t, len(accepted), 248<<10-chunkBytes)
 			require.NoError(t, errors.Join(file.Close(), unix.Unlink(f.path("file"))))
 		}
+	})
+}
+
+// A starved node reads late that the kernel has forgotten a deleted file.
+func TestRoomOfAFileThatIsForgottenLateIsWaitedFor(t *testing.T) {
+	f := &fileSystem{nodes: map[uint64]*node{2: {number: 2, lookups: 1, attr: attr{mode: unix.S_IFREG}}}}
+	synctest.Test(t, func(t *testing.T) {
+		require.False(t, f.roomIsComing(2), "a file that is being written is open")
+		time.Sleep(time.Minute)
+		require.True(t, f.roomIsComing(rootInode), "the wait begins with the need")
+		time.Sleep(forgetPatience / 2)
+		require.True(t, f.roomIsComing(rootInode))
+		time.Sleep(forgetPatience / 2)
+		require.False(t, f.roomIsComing(rootInode), "a file that stays open is waited for once")
 	})
 }
 

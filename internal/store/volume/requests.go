@@ -53,11 +53,11 @@ func (f *fileSystem) change(number uint64, fn func(*node) error) fuse.Status {
 	defer f.endChange()
 	defer func() { f.steerWrites() }() // the kernel is told in the background
 	for {
-		if status := f.run(number, fn); status != fuse.Status(unix.ENOSPC) || !f.roomIsComing() {
+		if status := f.run(number, fn); status != fuse.Status(unix.ENOSPC) || !f.roomIsComing(number) {
 			return status
 		}
 		f.mu.Unlock()
-		time.Sleep(forgetPatience / 100)
+		time.Sleep(time.Millisecond)
 		f.mu.Lock()
 	}
 }

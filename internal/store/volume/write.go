@@ -63,7 +63,7 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int
 	}
 	count := f.affordable(n, first, states, dirty)
 	whole := dirty || f.cachesWrites() // a database has no use for half a page
-	if count == 0 || count < len(states) && (whole || f.roomIsComing()) {
+	if count == 0 || count < len(states) && (whole || f.roomIsComing(n.number)) {
 		return 0, refusal(unix.ENOSPC)
 	}
 	states = states[:count]
