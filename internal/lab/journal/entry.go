@@ -18,6 +18,9 @@ var (
 	noteHead = regexp.MustCompile(`\A# .+\n\nTopic: ([^.\n]+)\. (.+)\n`)
 )
 
+// linkedText finds the links of a summary, which would lead elsewhere from the index.
+var linkedText = regexp.MustCompile(`\[([^\]]+)\]\([^)]+\)`)
+
 // note is a design decision or the account of a run.
 type note struct{ path, topic, summary string }
 
@@ -61,7 +64,7 @@ func readBugs(tree fs.FS) ([]bug, error) {
 func readNotes(tree fs.FS, folder string) ([]note, error) {
 	var notes []note
 	err := eachHead(tree, "journal/"+folder+"/*.md", noteHead, func(file string, head []string) {
-		notes = append(notes, note{path: file, topic: head[1], summary: head[2]})
+		notes = append(notes, note{path: file, topic: head[1], summary: linkedText.ReplaceAllString(head[2], "$1")})
 	})
 	slices.SortStableFunc(notes, func(a, b note) int { return cmp.Compare(a.topic, b.topic) })
 	return notes, err

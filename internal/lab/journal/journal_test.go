@@ -24,7 +24,7 @@ func TestTheJournalIsTidy(t *testing.T) {
 
 func TestEveryLinkLeadsToAFile(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([\w./-]+)(?:#[^)]*)?\)`)
-	for _, pattern := range pages {
+	for _, pattern := range append([]string{"journal/README.md"}, pages...) {
 		require.NoError(t, eachFile(repository, pattern, func(file, text string) error {
 			for _, match := range link.FindAllStringSubmatch(text, -1) {
 				_, err := fs.Stat(repository, path.Join(path.Dir(file), match[1]))
