@@ -210,7 +210,8 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 func (in *Instance) saveFrozen(ctx context.Context) (_ Sealed, culprit app.Part, _ error) {
 	in.mu.Lock()
 	frozen := in.thawed != nil
-	sealed := Sealed{Parts: map[app.Part]SealedPart{}, Holds: in.holdsToSeal()}
+	wished := in.wishesToSeal()
+	sealed := Sealed{Parts: map[app.Part]SealedPart{}, Holds: wished.holds, WishedWakeMilli: wished.wakeMilli}
 	for name, p := range in.parts {
 		kept := p.sealed
 		kept.Note = strings.ToValidUTF8(kept.Note, "?") // it may quote a file's name, and CBOR text is UTF-8
@@ -293,7 +294,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 			in.host.opts.Logger.Warn("an app's read-only files will get new device numbers at its wake", "stack", in.spec.ID, "error", err)
 		}
 	}
-	failpoint.Hit("saved." + string(name))
+	failpoint.HitFor(in.spec.ID.Name(), "saved."+string(name))
 	trusts := proc.volume == app.Web && !proc.predatesProxy
 	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts}, err
 }

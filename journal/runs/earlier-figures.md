@@ -68,3 +68,51 @@ programs and database files were in the page cache. The nodes shared an otherwis
 Most of Redmine's wait is its own work. Restoring it takes about 40 ms, and its page view takes about 115 ms with no sleep. Its very first wake,
 whose request also compiles the templates, takes about 590 ms. So it has little margin on a slower machine: where that page view takes 200 ms,
 p99 lies around the target. Its [working set](../../docs/images.md#the-working-set) is over 100 MB.
+
+## The proxy beside nginx
+
+`scripts/bench-proxy 2 3` runs `wrk` against an awake app through nginx, through the app's home, and through another node, in turns.
+[Today's code is slower](../../docs/performance.md#todays-code) than these medians of three 2 s runs of `a16f3c1`, with all three nodes, the app and `wrk` on one guest of 8 vCPUs (AMD EPYC, Linux 6.18). Runs of
+the same case differed by up to a quarter, and nginx's with one connection by more. Small responses are 1 KiB.
+
+| App and load | nginx | Through the home | Through another node |
+|---|---|---|---|
+| Node, 64 connections | 34,400 requests/s | 31,100 (0.90×) | 22,100 (0.64×) |
+| nginx as the app, 64 connections | 114,800 requests/s | 38,200 (0.33×) | 22,400 (0.20×) |
+| Node, one connection, p50 | 0.18 ms | 0.33 ms | 0.47 ms |
+
+## The log alone
+
+    go test ./internal/store/group -run '^$' -bench 'Commit|Confirm|BareSync' -benchtime 1500x
+    go test ./internal/stack/ledger -run '^$' -bench Cycle -benchtime 150x
+    go test ./internal/store/group -run '^$' -bench 'Found|Start' -benchtime 2x
+
+Three hosts in one process share one virtual disk, and talk over TLS on loopback. The machine has 32 AMD EPYC vCPUs and
+runs nothing else. Each figure is the median of three runs: the claim's as of `2ef38ad`, the others as of `7dbf7fa`.
+
+| Operation | p50 | p99 | Rate |
+|---|---|---|---|
+| A stack's claim, with its files in the page cache: load, resume and one commit | 1.6 ms | | |
+| Commit of 8 KiB, one caller | 0.71 ms | 2.3 ms | 1,300/s |
+| One bare write and sync of 8 KiB, for comparison | 0.20 ms | 0.34 ms | |
+| Commit of 8 KiB, 16 callers | 2.8 ms | 7.0 ms | 5,200/s |
+| Commit of 1 MiB, 8 callers | 31 ms | 78 ms | 250 MB/s |
+| `Confirm`, one caller | 0.11 ms | 0.29 ms | 8,200/s |
+| `Confirm`, 64 callers | 0.75 ms | 2.1 ms | 77,000/s |
+
+The state machine in these benchmarks stores next to nothing. Making 256 groups of one voter takes 0.16 s. Starting a host with 400
+replicas takes 1 ms, since it only lists its folder.
+
+## The volume alone
+
+`go test ./internal/store/volume -run - -bench .` times the file system alone, with a log that commits at once. One run of `a5ddc41`, and of `6716c88` for the last two rows, on a quiet guest
+with 32 vCPUs (AMD EPYC). [Performance](../../docs/performance.md) has PostgreSQL on the whole system.
+
+| Operation | Result |
+|---|---|
+| Open a replica and mount it, from a cold page cache | 0.5 ms |
+| Then what a new PostgreSQL backend opens and reads, and one commit | 0.95 ms |
+| Flush, unmount and checkpoint after that | 3.0 ms |
+| Write 8 KiB and `fdatasync` | 0.17 ms |
+| Write 64 MiB and `fsync` | 590 to 810 MB/s (three runs, busy guest) |
+| Append 100 bytes | 36 to 84 µs (the same) |

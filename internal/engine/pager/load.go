@@ -21,17 +21,22 @@ func (s *space) loadShared() error {
 
 // stream is load in large reads, on many cores. The process may be running.
 func (p *Pager) stream(class pace.Class, s *space, o *object, r pageRange) error {
-	wants := s.storeOf(o).appendWants(nil, r, 0)
 	var booking *pace.Booking
 	if class < pace.Load { // the background takes its time
 		booking = p.opts.Pace.BookLoad(p.sizeOf(s.storeOf(o).pendingIn(r)))
 		defer booking.End()
 	}
-	return p.image.Load(p.ctx, class, wants, func(_ int, page uint64, content []byte) error {
+	return p.image.Load(p.ctx, class, s.storeOf(o).appendWants(nil, r, 0), s.putter(class, o, booking))
+}
+
+// putter installs what a load brings, with memory that is taken in that class.
+func (s *space) putter(class pace.Class, o *object, booking *pace.Booking) image.Put {
+	return func(_ int, page uint64, content []byte) error {
+		p := s.pager
 		p.opts.Pace.TakeMemory(p.ctx, class, p.opts.Stack, int64(len(content)))
 		defer booking.Took(len(content))
 		return persist(p.ctx, func() error { return s.install(o, page, content) })
-	})
+	}
 }
 
 // load copies the pending pages of r into s. They belong to o, or to its private memory if o is nil.
