@@ -154,6 +154,10 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
+	timeout := settleTimeout
+	if r.hurried {
+		timeout = hurriedTimeout
+	}
 	for gap, began := settlePoll, time.Now(); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
 		left := r.watcher.Observe(r.pids).Of(s.id)
 		if left == "" {
@@ -163,12 +167,8 @@ func (r *run) evict(ctx context.Context, s *stack) error {
 			}
 			left = fmt.Sprint(pages, " pages in the page cache")
 		}
-		if r.hurried && time.Since(began) > hurriedTimeout {
-			r.report.AddFigure("sleeps after which a node kept the files open", "sleep", 1)
-			_, err := machine.Evict(r.local.Paths(s.id))
-			return err
-		} else if time.Since(began) > settleTimeout {
-			return fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, settleTimeout, left)
+		if time.Since(began) > timeout {
+			return fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, timeout, left)
 		}
 		if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
 			return err
