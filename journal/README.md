@@ -182,6 +182,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas uses 6 to 14% of a core while idle | open |
 | [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
+| [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
 | [short-disk-drops-young-marks](bugs/open/short-disk-drops-young-marks.md) | C | A history that makes its own disk short loses more points than it must | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |

@@ -22,3 +22,5 @@ gives `ESRCH`, and the builder's own file then fails or ends just as the child's
 
 **Tests.** `TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone` and `TestEachKindOfOpenFileOfAReapedProcessReadsAsBeforeTheSleep`. The find was `reaped_stat_open_boots`.
 `images/reaped_mountinfo_boots.py` in `test/known` shows what remains, and is expected to fail.
+
+The wake also fails for the open `io` of a child that has ended and is not yet reaped: the kernel refuses to open a zombie's again. A tester saw this in the engine alone.
