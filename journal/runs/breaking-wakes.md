@@ -1,6 +1,6 @@
 # Breaking the wake's new rules, hand-overs and the fleet's audits
 
-Topic: Tests and measurements. A tester, a model, found a weakened check and a way to crowd a disk, and no wrong page.
+Topic: Tests and measurements. A tester, a model, found two weakened checks and a way to crowd a disk, and no wrong page.
 
 The tester wrote none of the changes since `0cdd2975` to the engine, the pacing, placement, hand-overs or the benchmarks. It worked by reading and with single tests in one process, and started no node.
 
@@ -14,7 +14,7 @@ The tester wrote none of the changes since `0cdd2975` to the engine, the pacing,
 | The other benchmark scenarios | `idle` gained a part, and `far` has other addresses | The same |
 | Four of the proxy's tests of bounds and deadlines | Fake time, over pipes | The same limits and loads. They no longer see the processor's time. One new test keeps the refusal over TCP |
 | `TestDoubleActivation` | Each trap names its app | Stricter: each stack is now at its own step. A trap that does not fire still fails it |
-| The chaos checker's calls to a starting node | A refused connection after 2 s breaks `start-time`, and not the promises about requests | The same bound, now among the deadlines |
+| The chaos checker's calls to a starting node | A refused connection after 2 s breaks `start-time`, and not the promises about requests | **Weaker, and restored.** The bound stayed, but `test/chaos` no longer failed for it, as it judges few deadlines. It now judges this one |
 | The checker's other excuses | Floods, jobs and reboots | They apply only to the new loads and faults. A refusal during a restart now fails |
 | The chaos driver | Seven more kinds of fault | CI's runs name their faults, and keep them. A seed without `--faults` has another order now |
 | The tests of `policy`, `pace`, the directory, the volume and a domain's upgrade | New arguments, or moved code | The same |

@@ -131,7 +131,7 @@ func TestPointsAndRewindsHoldUnderFaults(t *testing.T) {
 
 // judged are the timed promises that are more than a deadline. The rest are left to the
 // measured runs, because tests share their machine.
-var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts}
+var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.StartTime}
 
 // requirePromises injects each kind of fault at least once, and goes on until the tested promises have had cases.
 func requirePromises(t *testing.T, flags, kinds string, tested ...string) {
