@@ -121,6 +121,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-log-and-folders](runs/breaking-log-and-folders.md) | The log of format 4 lost nothing. Persisted folders lost data in three ways, all fixed, and a timer's query now loses its race with the first request more often. |
 | Tests and measurements | [breaking-points](runs/breaking-points.md) | A tester, a model, found two ways to lose points, and none to lose present data. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
+| Tests and measurements | [breaking-wakes](runs/breaking-wakes.md) | A tester, a model, found two weakened checks and a way to crowd a disk, and no wrong page. |
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
 | Tests and measurements | [check-on-five-machines](runs/check-on-five-machines.md) | In 27 minutes of faults on separate machines `68dcb90` lost nothing, and missed three deadlines. |
 | Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |
@@ -183,6 +184,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas uses 6 to 14% of a core while idle | open |
 | [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
+| [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
 | [short-disk-drops-young-marks](bugs/open/short-disk-drops-young-marks.md) | C | A history that makes its own disk short loses more points than it must | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
