@@ -10,8 +10,8 @@ machines.
 **Now.** The runs of 1,000 wakes have not been repeated. In [short ones](../../runs/storms-beside-193cba1.md) of `e25e3e3d`, the slowest wake took 625 ms of 276 in `mixed-storm`, 481 of 78 in `variety`,
 and 1,712 of 63 in `full-storm`, whose p90 was 512. Only `variety`'s tail is better than `193cba1`'s.
 
-**Worse than `193cba1`,** [with random heaps of up to 128 MB](../../runs/what-whole-loads-cost.md): at p50 `lone` takes 1.7 times as long, for 2.5 times the CPU, `burst` 1.6 times, and `slow-disk` 2.1, as at p90.
-The likely cause is that a part is loaded whole even where its working set would serve. These three have not been run without whole loads; that comes first.
+**Worse than `193cba1`,** [with random heaps of up to 128 MB](../../design/choosing-whole-loads.md): `slow-disk` takes 2.2 times as long at p50, where the limit is 1.25. `lone` and `burst` are within it there, but all three take 1.4 to 1.5 times as long at p90.
+Too many parts are still loaded whole in those two. The cause in `slow-disk` has not been isolated.
 
 **Cause.** In `full-storm` the slowest tenth spends 250 to 680 ms in the app's faults, and the worst tenth has 1,400 to 2,900 on the disk: the heaps are too large to load whole. [Loading their skeleton](../../design/skeleton.md) has since taken a fifth off such chains. A full collection of 2 GB still takes 1.6 s, and 0.7 at the disk's speed.
 In `mixed-storm` it spends about half in the app's and the servers' faults, and a third in the rebuild and its pages. In `variety` no one step leads. [storm-roofline](../../design/storm-roofline.md) has the floors.
