@@ -130,7 +130,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [figures-of-68dcb90](runs/figures-of-68dcb90.md) | The last runs of all scenarios, on one, three and four machines, beside `c14f7b6`; most targets were missed. |
 | Tests and measurements | [fleet-questions](runs/fleet-questions.md) | What one machine cannot say of the fleet, and the smallest set of machines for each question. |
-| Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times for 3,000 nodes, 400,000 apps and the storm with machines killed; rehearsed, not yet run. |
+| Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
@@ -142,6 +142,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
 | Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
+| Tests and measurements | [whole-fleet](runs/whole-fleet.md) | 15,000 stacks woke within a minute on 3,000 nodes with 400,000 apps: no write was lost with 13 machines killed, and p99 was 923 ms, or 1,755 with the kill. Stands: yes. |
 | Tests and measurements | [whole-or-paged](runs/whole-or-paged.md) | In a light storm, whole loads cut the median to 0.7 of paging alone, and do not shorten the slowest wake. Stands: yes. |
 
 ## Bugs
