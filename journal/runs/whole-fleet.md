@@ -31,6 +31,9 @@ The default `--repair-after` would have kept those out of this storm, but not ou
 
 - **One test stack booted, with an empty cache, 20 s after the kill,** and had been silent for 10.1 s. Its home lived, and logged that it no longer owned the stack. That breaks three verdicts once each: `takeover`, `memory-kept` and `cache-kept`.
   It fits [a starved node's boot](../bugs/open/starved-node-boots.md), but was not traced. It lost no write.
+- **The driver's check of a cold sleep was too weak in this run** (`09eef117`). After 15 s it went on though a stack still had an open file, a cached page or a process, and only counted that: 333 sleeps. It is an error again.
+  249 were on machines that met it before the first storm, for which every machine was ready over two minutes early. No machine failed to empty its page cache of resting stacks' files 5 s before a storm.
+- 1,589 of the 9,299 requests that entered at a doomed machine were lost. Each was replaced by one with a new clock, which may have found its stack awake. How many were wakes was not recorded.
 - 684 next requests were refused, 319 of them for stacks of the killed machines. The nodes' commonest reason, 496 times, was "the app gets more requests than it can answer".
 - 8 answers in the storms and 15 in the first audit lacked `Tidewell-Wake`, though their stacks had been put to sleep. They were right, and count as misses. Whether something woke those stacks early, or the header was lost, is not known.
 - Of 293 requests to stacks that had died awake, three got no answer in 30 s. Two followed a 503, and the driver's retry can enter at a dead machine. The third is unexplained. All three stacks passed both audits.
@@ -49,4 +52,4 @@ The default `--repair-after` would have kept those out of this storm, but not ou
 | Two zones' outages in turn, on 66 nodes | [Shown](../design/repair-brake.md#measured) |
 | The balance at 250 nodes, and after a doubling | [Shown](../design/even-placement.md#measured), but stopped before it rested. At `7103f8ea`, 12 nodes with 1,920 apps were doubled: after 183 s no replica moved for a minute, and the fullest had 1.10 times the mean |
 | The fleet's run and its audit | Here. The 500 ms is missed |
-| A node's idle cost at 40,000 replicas | [Not met](../bugs/open/many-replicas-idle-cost.md) |
+| A node's idle cost at 40,000 replicas | [Not shown](../bugs/open/many-replicas-idle-cost.md) |

@@ -1,12 +1,21 @@
-# A node with 40,000 replicas uses 6 to 14% of a core while idle
+# A node with 40,000 replicas is not idle while it sweeps
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
-**Found by** the developers, who are models, while measuring [even placement](../../design/even-placement.md). It was not measured again.
+**Found by** the developers, who are models, while measuring [even placement](../../design/even-placement.md).
 
-**How it shows.** Three nodes with 40,000 replicas each took 6.3% of a core from 35 to 135 s after the last deploy, as much as `193cba1`. After a wiped node was refilled it was 14% and more.
+**How it shows.** Three nodes with 40,000 replicas each took 6.3% of a core from 35 to 135 s after the last deploy, as much as `193cba1`. At `7103f8ea`, once each on an overloaded machine:
 
-**Cause.** Not known for the first, which may include the tail of the deploys. For the second, each group asks after a node that has left it every five minutes, for a day: one question for each node would do.
-A node with under 16 GiB to spare also lists every replica's volumes twice a minute, for 1.1%.
+| When | % of a core |
+|---|---|
+| From 90 to 150 s after the last deploy, which was ten minutes after the start | 42 |
+| 45 s after a restart | 68 |
+| Four minutes after it | 9.5, with 620 messages a second |
+| Five minutes after it, over 10 s | 0.2, 1.3 and 3.1 |
 
-**Test.** None: it takes 40,000 deploys.
+**Cause.** A sweep reads every replica with no pause, and was a quarter of the second row's profile. Its gap grows with the replicas, but is fixed when the last one ends, which probably explains the first row.
+After a restart the groups are also compared, 160 a second. A node with under 16 GiB to spare lists every replica's volumes twice a minute, for 1.1%.
+
+**Fixed.** After a wiped node was refilled, each group asked after it every five minutes for a day: 14%. They now share one question.
+
+**Test.** `TestGroupsShareOneQuestionAfterANodeThatHasLeft`, in which 50 groups sent 4,800 messages an hour, and now under 200. The rest takes 40,000 deploys.
