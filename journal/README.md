@@ -183,7 +183,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do | open |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload | open |
-| [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas uses 6 to 14% of a core while idle | open |
+| [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps | partly fixed |
 | [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
 | [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
 | [short-disk-drops-young-marks](bugs/open/short-disk-drops-young-marks.md) | C | A history that makes its own disk short loses more points than it must | open |
