@@ -22,7 +22,7 @@ They are virtual, with AMD EPYC processors, 4 GB of memory for each core and 24 
 **Processors differ by up to a factor of two between them, and the tunnels' speed from run to run.** Their hosts took away 1 to 4% of a median machine's time in a storm, and up to 43% of the worst one's.
 Each figure is from one run. Times are in ms, and ~ marks a p99 of under 1,000 wakes. No run lost or doubled a write, or gave a wrong answer.
 
-Runs 2 and 4, and run 0's second, had [a weak check of cold sleeps](whole-fleet.md#what-went-wrong). It passed 528 or more in run 4, and none was seen in the others.
+Runs 2 and 4, and run 0's second, had [a weak check of cold sleeps](whole-fleet.md#what-went-wrong). It passed 33 sleeps in run 0, 52 in run 2 and 593 in run 4.
 Requests that were lost with a doomed entry, and replaced with a new clock: 99 and 120 in run 0, 21 in run 2, and 944 in run 4.
 
 ## 0. One machine's share
