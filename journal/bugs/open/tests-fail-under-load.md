@@ -33,3 +33,23 @@ With three copies of the test program running it 20 times each, 109 of 120 runs 
 
 **A zone stopped before the shards had spread.** `TestAZoneIsWaitedForUntilTheOperatorGivesItUp` failed once at a load of about 50: shard 0 had one copy among the survivors, so two had been in the stopped zone.
 A new cluster's shards first grow onto whichever nodes have joined, and move apart after five quiet ticks. The test waited only for three copies. It now waits for three zones before the fault, and nothing after the fault has changed. Eight runs passed at a load over 100; the first failure was not reproduced.
+
+## On a machine whose host takes half of its time
+
+With 40 to 60% steal, even for eight spinning shells, packages took three to six times as long. Go runs as many of a package's tests at once as there are cores, and each of ours keeps several busy.
+So `make test` now runs a quarter as many. No test's limits, load or seed changed. These are single runs of neighbouring commits, and the first column's had more beside them:
+
+| Failed tests | 32 at once | 6 or 8 at once |
+|---|---|---|
+| `engine/capture` | 7, nearly all "did not stop within 2s" | 0 |
+| `test/e2e` | 8 | 0 |
+| `test/faults` | 3, of which one was a wrong test | 0 |
+| `engine/fdstate` | 1 | 1 |
+| `cluster` | 7 before it was stopped | 7 |
+
+What it costs on a quiet machine is not measured. It does nothing for `cluster`, which has its own bound of three: its drains and repairs outlast their 60 s.
+`0cdd2975`, which had passed CI, failed one of three such tests in the same minutes. Half of their time is in the race detector's shadow memory and in clearing fresh pages.
+We guessed that the log's filler, written eight bytes at a time, was the cause. Writing it by doubling changed nothing (58 s against 63), and was dropped.
+
+`TestStateSurvivesSleeps/system_v` failed once: a removed segment outlived its last detach. By reading, the pager may still have held the exited child's memory,
+or a fork in the test's process may have copied the attachment through which a segment is saved. Neither is confirmed.
