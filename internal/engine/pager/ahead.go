@@ -125,7 +125,7 @@ func (f *forecast) end(w *window) {
 	f.mu.Unlock()
 	for _, fault := range w.waiters {
 		fault.space.wake(fault.page)
-		fault.space.pager.countTime(fault.began)
+		fault.space.pager.timeFault(fault.began)
 	}
 }
 
