@@ -215,6 +215,9 @@ func (r *run) storm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if os.Getenv("SETUP") != "" {
+		return each(ctx, stacks, 8, func(ctx context.Context, s *stack) error { return r.putToSleep(ctx, s, r.Idle) })
+	}
 	return r.storms(ctx, stacks, "storm")
 }
 
