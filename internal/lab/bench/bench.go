@@ -12,7 +12,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os"
 	"slices"
 	"strings"
 	"sync"
