@@ -85,6 +85,11 @@ func (l *lane) work(thread *urgent.Thread) {
 			p := w.pager
 			p.fail(w.handle(scratch))
 			now, used := time.Now(), thread.NextJob()
+			if thread == nil {
+ordinaryJobs.Add(1)
+} else if urgentJobs.Add(1); used >= 2*time.Millisecond {
+demoted.Add(1)
+}
 			p.budget.Spend(now, used)
 			l.server.budget.Spend(now, used)
 			poll = p.quote().coresToSpare
