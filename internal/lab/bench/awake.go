@@ -61,11 +61,13 @@ func (r *run) awake(ctx context.Context) (err error) {
 		return err
 	}
 	for _, c := range r.contests() {
+		if !regexp.MustCompile("^requests|TPC-B, 99").MatchString(c.name) {
+			continue
+		}
 		if err := r.hold(ctx, c, ours, theirs); err != nil {
 			return err
 		}
 	}
-	_, err = ours.shell(ctx, `pgbench -i -I d "$DATABASE_URL"`)
 	return err
 }
 
