@@ -226,24 +226,23 @@ func (s *start) restore(ctx context.Context, r *rebuild, spent func() error) (*p
 		s.in.mu.Unlock()
 	}
 	err := s.resume(ctx, r, spent, called)
-	var lost error
-	if err == nil {
-		lost = s.awaitCalled(ctx, r, called)
-	}
 	s.trace.add(r.trace.list()...)
 	if err != nil {
 		r.discard()
 		return nil, err
 	}
 	s.note = ""
-	if lost != nil { // a request would meet a dead connection in the app's pool. It has run so that it can put its work away.
-		r.proc.stop("it was restarted, since " + lost.Error())
-		s.in.wakeByLink(app.Web)
+	for _, name := range called {
+		// A request would meet a dead connection in the app's pool. It has run so that it can put its work away.
+		if s.in.Parts()[name].Origin == FromBoot {
+			r.proc.stop(fmt.Sprintf("it was restarted, since its connections to %s were lost", name))
+			s.in.wakeByLink(app.Web)
+		}
 	}
 	return r.proc, nil
 }
 
-// resume lets the part run. The app waits for a cache that it has called, whose timers may close that connection.
+// resume waits for the called servers, since only then is it known whether the connections to them have lasted.
 func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, called []app.Part) error {
 	if err := s.in.wait(ctx, r.done); err != nil {
 		return err
@@ -253,11 +252,7 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, call
 	if err := errors.Join(r.attached(), spent()); err != nil {
 		return err
 	}
-	needed := s.in.mustBoot()
-	if slices.Contains(called, app.Cache) {
-		needed = append(needed, app.Cache)
-	}
-	if s.name == app.Web && len(needed) > 0 {
+	if needed := slices.Concat(called, s.in.mustBoot()); s.name == app.Web && len(needed) > 0 {
 		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, needed...) }); err != nil {
 			return err
 		}
@@ -267,22 +262,7 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error, call
 	failpoint.Hit("resume." + string(s.name))
 	r.proc.net.links.Release(s.name) // first, or the watcher could take a socket that the part has emptied for a hang-up
 	r.restored.Resume()
-	return nil
-}
-
-// awaitCalled holds requests while the part runs its due timers, and until it is known whether its connections to the called servers have lasted.
-func (s *start) awaitCalled(ctx context.Context, r *rebuild, called []app.Part) (lost error) {
-	_ = s.trace.time("timers", func() error { r.restored.AwaitCatchUp(ctx); return nil })
-	for _, name := range called {
-		var err error
-		if name == app.DB {
-			err = s.trace.time("database", func() error { return s.in.Ensure(ctx, name) })
-		}
-		if err != nil || s.in.Parts()[name].Origin == FromBoot {
-			lost = fmt.Errorf("its connections to %s were lost", name)
-		}
-	}
-	return lost
+	return s.trace.time("timers", func() error { r.restored.AwaitCatchUp(ctx); return nil })
 }
 
 // mustBoot lists the servers that neither run nor have an image, and so have no port at which a caller could wait.

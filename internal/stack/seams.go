@@ -1,13 +1,11 @@
 package stack
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -105,9 +103,6 @@ func (m Machine) ClearMounts() {
 
 // Start implements Runner.
 func (m Machine) Start(spec host.Spec) (Instance, error) {
-	if slices.Contains(spec.Likely, app.Web) { // while the claim is under way
-		go volume.AddDevice(cmp.Or(spec.Sealed.Parts[app.Web].DeviceName, string(spec.ID)))
-	}
 	instance, err := m.Host.Start(spec)
 	return hostInstance{instance}, err
 }

@@ -172,6 +172,6 @@ func (b *backoff) wait() error {
 	pause := unix.NsecToTimespec(b.delay.Nanoseconds())
 	_ = unix.Nanosleep(&pause, nil) // waking early is harmless
 	b.slept += b.delay
-	b.delay = min(b.delay*3/2, max(b.slept/8, 10*pollSlack), slowestPoll) // so a long wait is overslept by an eighth at most
+	b.delay = min(b.delay*3/2, slowestPoll)
 	return nil
 }

@@ -51,7 +51,6 @@ type Cell struct {
 	passwd, group *os.File
 	cgroup        *cgroup
 	shortages     *os.File // of memory, under cgroups of version 1
-	kills         *os.File // where the cgroup counts them; nil unless the cell shows its limits
 	leaveBox      func()   // nil until it is claimed
 	closeOnce     sync.Once
 
@@ -83,6 +82,9 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 	if err == nil && t.AppFolder != "" {
 		err = cell.attach(AppDir, func() (int, error) { return b.mountRelease(cell, t.AppFolder, AppDir) })
 	}
+	if err == nil && t.ShowLimits {
+		err = cell.showLimits()
+	}
 	if err != nil {
 		cell.Close()
 		return nil, fmt.Errorf("claim sandbox: %w", err)
@@ -93,7 +95,7 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
 	if t.ImageRoot == "" && t.Pool == "" {
 		select {
-		case cell := <-b.spare[t.ShowLimits]:
+		case cell := <-b.spare:
 			if cell.view == b.files.current() {
 				return cell, nil
 			}
@@ -101,10 +103,10 @@ func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
 		default:
 		}
 	}
-	return b.newCell(t.ImageRoot, t.ShowLimits, parent)
+	return b.newCell(t.ImageRoot, parent)
 }
 
-func (b *Box) newCell(imageRoot string, showsLimits bool, parent *cgroup) (*Cell, error) {
+func (b *Box) newCell(imageRoot string, parent *cgroup) (*Cell, error) {
 	c := &Cell{files: &b.files, covers: map[string]*view{}}
 	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
@@ -127,9 +129,6 @@ func (b *Box) newCell(imageRoot string, showsLimits bool, parent *cgroup) (*Cell
 	})
 	if err == nil {
 		err = errors.Join(c.putFirstInLine(), c.endAtMemoryKill())
-	}
-	if err == nil && showsLimits {
-		err = c.showLimits()
 	}
 	if err != nil {
 		c.Close()
@@ -267,7 +266,7 @@ func (c *Cell) Close() {
 			c.Init.Kill()
 			<-c.Init.Done()
 		}
-		_, _, _, _ = c.passwd.Close(), c.group.Close(), c.shortages.Close(), c.kills.Close()
+		_, _, _ = c.passwd.Close(), c.group.Close(), c.shortages.Close()
 		c.files.leave(c)
 		_ = c.etc.Close()
 		c.limitMu.Lock()

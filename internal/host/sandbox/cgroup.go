@@ -180,18 +180,11 @@ func (g *cgroup) memoryKills() int {
 	if g == nil {
 		return 0
 	}
-	events, _ := os.ReadFile(g.killsPath())
-	return parseKills(events)
-}
-
-func (g *cgroup) killsPath() string {
+	file := "memory.oom_control"
 	if g.tree.layout.unified {
-		return g.path("memory", "memory.events")
+		file = "memory.events"
 	}
-	return g.path("memory", "memory.oom_control")
-}
-
-func parseKills(events []byte) int {
+	events, _ := os.ReadFile(g.path("memory", file))
 	_, rest, _ := bytes.Cut(events, []byte("\noom_kill "))
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
 	count, _ := strconv.Atoi(string(line))

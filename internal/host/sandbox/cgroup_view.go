@@ -40,10 +40,6 @@ func (c *Cell) showLimits() error {
 	if c.cgroup == nil {
 		return nil
 	}
-	var err error
-	if c.kills, err = openHandle(c.cgroup.killsPath(), unix.O_RDONLY); err != nil {
-		return err
-	}
 	t := &stub.Table{}
 	t.Call(unix.SYS_UNSHARE, unix.CLONE_NEWCGROUP).Note("make a cgroup namespace")
 	for path, dir := range c.cgroup.view() {

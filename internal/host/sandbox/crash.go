@@ -16,14 +16,7 @@ const (
 )
 
 // MemoryKills returns how many of the cell's processes the kernel has killed for memory. It counts before it kills.
-func (c *Cell) MemoryKills() int {
-	var events [256]byte
-	n, _ := c.kills.ReadAt(events[:], 0) // each request asks, so the file stays open
-	if n == 0 {
-		return c.cgroup.memoryKills()
-	}
-	return parseKills(events[:n])
-}
+func (c *Cell) MemoryKills() int { return c.cgroup.memoryKills() }
 
 // Crashed reports whether the main process has been killed or has failed. It knows as soon as the
 // process's sockets close, which is before the stub does.

@@ -37,17 +37,13 @@ func (f *Factory) replaceable() []string {
 // It searches /opt if that was not done within maxAge, or a link may have changed.
 func (f *Factory) reshare(maxAge time.Duration) (paths []string) {
 	f.followOpt(maxAge)
-	f.shared.mu.RLock() // each wake comes here
-	paths = f.replaceable()
-	isAnyReplaced := slices.ContainsFunc(paths, f.isReplaced)
-	f.shared.mu.RUnlock()
-	if !isAnyReplaced {
-		return paths
-	}
 	f.shared.mu.Lock()
 	defer f.shared.mu.Unlock()
-	for _, path := range f.replaceable() {
-		if !f.isReplaced(path) {
+	paths = f.replaceable()
+	for _, path := range paths {
+		var present, shown unix.Stat_t
+		if unix.Lstat(path, &present) != nil || unix.Fstatat(int(f.templateRoot.Fd()), "."+path, &shown, 0) != nil ||
+			present.Dev == shown.Dev && present.Ino == shown.Ino || (present.Mode^shown.Mode)&unix.S_IFMT != 0 {
 			continue
 		}
 		if err := stub.OnOwnThread(func() error { return f.mountAnew(path, path) }); err != nil {
@@ -56,13 +52,6 @@ func (f *Factory) reshare(maxAge time.Duration) (paths []string) {
 		f.shared.changes.Add(1)
 	}
 	return paths
-}
-
-// isReplaced reports whether the machine has another file of the same kind at a shared path. The caller holds shared.mu.
-func (f *Factory) isReplaced(path string) bool {
-	var present, shown unix.Stat_t
-	return unix.Lstat(path, &present) == nil && unix.Fstatat(int(f.templateRoot.Fd()), "."+path, &shown, 0) == nil &&
-		idOf(&present) != idOf(&shown) && (present.Mode^shown.Mode)&unix.S_IFMT == 0
 }
 
 // mountAnew moves the calling thread into the template, and puts its source at path there.

@@ -227,8 +227,8 @@ type Box struct {
 	*Net
 	shares
 	factory *Factory
-	stack   string              // or none
-	spare   map[bool]chan *Cell // by Tenant.ShowLimits
+	stack   string // or none
+	spare   chan *Cell
 	files   files
 	// showing is held until a cell has its release's overlay, which the next copies from there.
 	showing sync.Mutex
@@ -239,7 +239,7 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make network namespace: %w", err)
 	}
-	box := &Box{Net: network, factory: f, spare: map[bool]chan *Cell{true: make(chan *Cell, 1), false: make(chan *Cell, cells)}}
+	box := &Box{Net: network, factory: f, spare: make(chan *Cell, cells)}
 	box.tenants = map[*Tenant]struct{}{}
 	if box.cgroup, err = f.cgroups.take(); err != nil {
 		box.Close()
@@ -251,24 +251,21 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 		return nil, err
 	}
 	box.files.views, box.files.releases = []*view{first}, map[*Cell]*release{}
-	for i := range cells {
-		isForApp := i == 0
-		cell, err := box.newCell("", isForApp, box.cgroup)
+	for range cells {
+		cell, err := box.newCell("", box.cgroup)
 		if err != nil {
 			box.Close()
 			return nil, err
 		}
-		box.spare[isForApp] <- cell
+		box.spare <- cell
 	}
 	return box, nil
 }
 
 // Close frees the box. Close the cells that were claimed first.
 func (b *Box) Close() {
-	for _, spare := range b.spare {
-		for range len(spare) {
-			(<-spare).Close()
-		}
+	for range len(b.spare) {
+		(<-b.spare).Close()
 	}
 	b.files.close()
 	b.shares.close()

@@ -54,9 +54,6 @@ var pinMountNamespace = sync.OnceValues(func() (int, error) {
 
 func loopNumber(name string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount) }
 
-// AddDevice spares a mount with that DeviceName the making of its device, which takes longer than all the rest. It takes no device from anybody.
-func AddDevice(name string) { _ = controlLoop(unix.LOOP_CTL_ADD, loopNumber(name)) } // the mount tries again
-
 func mountOnOwnDevice(name, dir, options string) error {
 	if _, err := pinMountNamespace(); err != nil {
 		return fmt.Errorf("open the mount namespace: %w", err)
