@@ -113,7 +113,7 @@ func (n *Node) damageLog(id group.ID, dice Dice) error {
 	if err != nil {
 		return err
 	}
-	used := len(wal.WithoutFiller(data))
+	used := len(data)
 	for used > 1 && data[used-1] == 0 {
 		used--
 	}

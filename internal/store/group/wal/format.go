@@ -1,26 +1,24 @@
 // Package wal stores one replica's Raft log in one file.
 //
-//	0     header  "TWLG", version u16, length u16, checksum u64, CBOR, end of the filler u64
+//	0     header  "TWLG", version u16, length u16, checksum u64, CBOR
 //	512   the header again
-//	1024  slots that earlier releases filled; see echo.go
-//	61440 frame   length u32, checksum u64, checksum of those two u32, CBOR of state and entries,
-//	              CBOR of the reigns that begin in it, zeros up to a whole sector
+//	1024  two narrow slots, each for the echo of a recent frame
+//	4096  two wide slots
+//	61440 frame   length u32, checksum u64, CBOR of state and entries, CBOR of the reigns that begin in it
 //	      frame   ...
-//	      filler
-//	      frames of an earlier use of the file
+//	      zeros, or frames of an earlier use of the file
 //
 // The first frame is a whole log. Each later one is one group commit, and
-// replaces the entries after its base. A frame's checksums (XXH3) are seeded with
+// replaces the entries after its base. A frame's checksum (XXH3) is seeded with
 // the one before it, and the first with the header's random salt, so nothing
 // left over in the file can pass for a frame. Integers are little-endian.
 //
-// The log ends at the first frame that fails its checksum. That is damage, and no torn
-// write, if the header's mark says that the file was synced further, or if the frame lies
-// where the header says that there was filler, and has none left. A frame is acknowledged
-// only once one of the two would hold after a power loss.
-//
-// Up to version 3 there is no filler in the header, and a frame has neither zeros nor a
-// second checksum. Version 2 has no reigns, and the frames of version 1 begin at 4096.
+// The log ends at the first frame that fails its checksum. To tell a torn write
+// from damage, the header says how far the file has been synced. That mark is
+// stored after a frame's sync and before its acknowledgement: a log that ends short
+// of it is damaged, and a frame beyond it was promised to nobody. Earlier releases
+// acknowledged sooner, and filled the slots; see echo.go. Version 1 has no wide
+// slots, and its frames begin at 4096. Version 2 has no reigns.
 package wal
 
 import (
@@ -36,15 +34,12 @@ import (
 
 const (
 	magic   = "TWLG"
-	version = 4
+	version = 3
 
-	sectorBytes, pageBytes = 512, 4096
-
-	headerBytes       = sectorBytes // so that each copy is written whole or not at all
+	headerBytes       = 512 // one sector, so that each copy is written whole or not at all
 	headerPrefixBytes = 16
 	firstFrameOffset  = wideSlotsOffset + 2*wideSlotBytes
-	framePrefixBytes  = 16
-	shortPrefixBytes  = 12 // up to version 3
+	framePrefixBytes  = 12
 )
 
 // ErrDamaged marks a log that has lost something it had synced.
@@ -62,25 +57,6 @@ type header struct {
 	Members Members
 
 	version uint16 // a file keeps its own until it is rewritten
-	// filledBytes is how far filler was synced before any frame beyond the mark was written over it.
-	filledBytes int64
-}
-
-func (h header) usesFiller() bool { return h.version >= 4 }
-
-func (h header) prefixBytes() int64 {
-	if h.usesFiller() {
-		return framePrefixBytes
-	}
-	return shortPrefixBytes
-}
-
-// frameBytes returns the size of a frame with a body of that length.
-func (h header) frameBytes(length int64) int64 {
-	if h.usesFiller() {
-		return roundUp(framePrefixBytes+length, sectorBytes)
-	}
-	return shortPrefixBytes + length
 }
 
 // encode returns both copies.
@@ -88,9 +64,6 @@ func (h header) encode() ([]byte, error) {
 	body, err := cbor.Marshal(h)
 	if err != nil {
 		return nil, err
-	}
-	if h.usesFiller() {
-		body = binary.LittleEndian.AppendUint64(body, uint64(h.filledBytes))
 	}
 	if len(body) > headerBytes-headerPrefixBytes {
 		return nil, fmt.Errorf("header of %d bytes is too long", len(body))
@@ -122,9 +95,6 @@ func decodeHeader(file []byte) (best header, err error) {
 			return header{}, fmt.Errorf("log has format %d and this build reads %d: run the newer build", stored, version)
 		}
 		h := header{version: stored}
-		if at := len(body) - 8; h.usesFiller() && at >= 0 {
-			body, h.filledBytes = body[:at], max(int64(binary.LittleEndian.Uint64(body[at:])), 0)&^(sectorBytes-1)
-		}
 		if cbor.Unmarshal(body, &h) == nil && (err != nil || h.SyncedBytes > best.SyncedBytes) {
 			best, err = h, nil
 		}
@@ -133,29 +103,21 @@ func decodeHeader(file []byte) (best header, err error) {
 }
 
 // appendFrame adds a frame to buf, and returns its checksum.
-func (h header) appendFrame(buf *bytes.Buffer, seed uint64, c *Contents) (uint64, error) {
+func appendFrame(buf *bytes.Buffer, seed uint64, c *Contents) (uint64, error) {
 	start := buf.Len()
-	buf.Write(make([]byte, h.prefixBytes()))
+	buf.Write(make([]byte, framePrefixBytes))
 	if err := c.Encode(buf); err != nil {
 		return 0, err
 	}
-	length := int64(buf.Len()-start) - h.prefixBytes()
-	if length > math.MaxUint32 {
-		return 0, fmt.Errorf("frame of %d bytes is too long", length)
-	}
-	buf.Write(make([]byte, h.frameBytes(length)-h.prefixBytes()-length))
 	frame := buf.Bytes()[start:]
-	sum := xxh3.HashSeed(frame[h.prefixBytes():], seed)
-	binary.LittleEndian.PutUint32(frame, uint32(length))
-	binary.LittleEndian.PutUint64(frame[4:], sum)
-	if h.usesFiller() {
-		binary.LittleEndian.PutUint32(frame[shortPrefixBytes:], prefixSum(frame, seed))
+	body := frame[framePrefixBytes:]
+	if len(body) > math.MaxUint32 {
+		return 0, fmt.Errorf("frame of %d bytes is too long", len(body))
 	}
+	sum := xxh3.HashSeed(body, seed)
+	binary.LittleEndian.PutUint32(frame, uint32(len(body)))
+	binary.LittleEndian.PutUint64(frame[4:], sum)
 	return sum, nil
-}
-
-func prefixSum(frame []byte, seed uint64) uint32 {
-	return uint32(xxh3.HashSeed(frame[:shortPrefixBytes], seed))
 }
 
 // parsed is a file's content, and where it leaves off.
@@ -180,28 +142,17 @@ func parse(file []byte) (p parsed, err error) {
 	return p, nil
 }
 
-// frameBytesAt returns the size of the next frame, if its prefix is at that offset.
-func (p *parsed) frameBytesAt(offset int64) (size int64, known bool) {
-	if offset > int64(len(p.file))-p.header.prefixBytes() {
-		return 0, false
-	}
-	prefix := p.file[offset:]
-	length := int64(binary.LittleEndian.Uint32(prefix))
-	known = length > 0 && (!p.header.usesFiller() || binary.LittleEndian.Uint32(prefix[shortPrefixBytes:]) == prefixSum(prefix, p.lastSum))
-	return p.header.frameBytes(length), known
-}
-
 // frameAt returns the frame at an offset, if that is the intact next one.
 func (p *parsed) frameAt(offset int64) []byte {
-	size, known := p.frameBytesAt(offset)
-	if !known || offset+size > int64(len(p.file)) {
+	if offset > int64(len(p.file))-framePrefixBytes {
 		return nil
 	}
-	frame := p.file[offset:][:size]
-	if xxh3.HashSeed(frame[p.header.prefixBytes():], p.lastSum) != binary.LittleEndian.Uint64(frame[4:]) {
+	frame := p.file[offset:]
+	length, sum := int(binary.LittleEndian.Uint32(frame)), binary.LittleEndian.Uint64(frame[4:])
+	if length == 0 || length > len(frame)-framePrefixBytes || xxh3.HashSeed(frame[framePrefixBytes:][:length], p.lastSum) != sum {
 		return nil
 	}
-	return frame
+	return frame[:framePrefixBytes+length]
 }
 
 func (p *parsed) nextFrame() []byte {
@@ -215,7 +166,7 @@ func (p *parsed) nextFrame() []byte {
 func (p *parsed) readFrames() error {
 	p.endBytes, p.lastSum = p.header.framesOffset(), p.header.Salt
 	for frame := p.nextFrame(); frame != nil; frame = p.nextFrame() {
-		part, err := Decode(frame[p.header.prefixBytes():][:binary.LittleEndian.Uint32(frame)])
+		part, err := Decode(frame[framePrefixBytes:])
 		if err != nil {
 			return err
 		}
@@ -228,9 +179,6 @@ func (p *parsed) readFrames() error {
 	}
 	if p.frames == 0 || p.endBytes < p.header.SyncedBytes {
 		return fmt.Errorf("intact to byte %d, but synced to byte %d", p.endBytes, p.header.SyncedBytes)
-	}
-	if err := p.checkTail(); err != nil {
-		return fmt.Errorf("intact to byte %d, but %w", p.endBytes, err)
 	}
 	return p.Validate()
 }

@@ -74,7 +74,7 @@ func TestDamageAfterAPowerLossLosesNothingSilently(t *testing.T) {
 	})
 }
 
-func TestASmallCommitSyncsOnceAndAWakeNotAtAll(t *testing.T) {
+func TestACommitSyncsTwiceAndAWakeNotAtAll(t *testing.T) {
 	syncs := 0
 	fsys := created(t).Mount(func(op, _ string) error {
 		if op == "sync" {
@@ -86,51 +86,7 @@ func TestASmallCommitSyncsOnceAndAWakeNotAtAll(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, syncs, "opening a log that was at rest needs no sync")
 	require.NoError(t, l.Append(logOf(1)))
-	require.Equal(t, 1, syncs)
-	for _, c := range []struct{ entries, syncs int }{{10, 1}, {1000, 2}, {10, 2}} {
-		syncs = 0
-		require.NoError(t, l.Append(logOf(c.entries)))
-		require.Equal(t, c.syncs, syncs, "a frame beyond the filler needs its mark: %+v", c)
-	}
-	syncs = 0
-	for range 500 {
-		require.NoError(t, l.Append(logOf(10)))
-	}
-	require.Equal(t, 500, syncs, "the filler keeps ahead")
-}
-
-func TestAFrameBeyondTheMarkIsTornOnlyIfFillerIsLeft(t *testing.T) {
-	fsys := created(t).Mount(nil)
-	l, _, err := Open(fsys, dir)
-	require.NoError(t, err)
-	before, start := contentOf(t, fsys), int(l.SizeBytes())
-	require.NoError(t, l.Append(logOf(3)))
-	whole, end := contentOf(t, fsys), int(l.SizeBytes())
-	copy(whole, before[:2*headerBytes])
-	requireDamaged := func(spoil func(file []byte) []byte) {
-		t.Helper()
-		_, err := parse(spoil(slices.Clone(whole)))
-		require.ErrorIs(t, err, ErrDamaged)
-	}
-	for at := start; at < end; at += 7 {
-		requireDamaged(func(file []byte) []byte { file[at] ^= 1; return file })
-		requireDamaged(func(file []byte) []byte { return file[:at] })
-	}
-	for at := start; at < end; at += sectorBytes {
-		requireDamaged(func(file []byte) []byte { clear(file[at:][:sectorBytes]); return file })
-		requireDamaged(func(file []byte) []byte { copy(file[at:], file[end:][:sectorBytes]); return file }) // another sector's filler
-	}
-	for missing := 1; missing < 1<<((end-start)/sectorBytes); missing++ {
-		torn := slices.Clone(whole)
-		for i, at := 0, start; at < end; i, at = i+1, at+sectorBytes {
-			if missing>>i&1 != 0 {
-				copy(torn[at:], before[at:][:sectorBytes])
-			}
-		}
-		p, err := parse(torn)
-		require.NoError(t, err)
-		require.Empty(t, p.Entries)
-	}
+	require.Equal(t, 2, syncs, "the frame, and the mark")
 }
 
 // The files are as 5369cf9 left them at a power loss: the last entry is acknowledged, and beyond the mark.

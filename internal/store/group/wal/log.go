@@ -28,13 +28,10 @@ type Log struct {
 	fs  disk.FS
 	dir string
 
-	file, spare disk.File // spare is the log before the last Rewrite, kept for its blocks
+	file, spare file // spare is the log before the last Rewrite, kept for its blocks
 	header      header
 	endBytes    int64
-	fillerEnd   int64 // as far as it is written, synced or not
 	lastSum     uint64
-	// isMarkUnsure is true until this Log has written the header. One that a failed sync left in the page cache never reaches the disk.
-	isMarkUnsure bool
 }
 
 // Create makes a durable log in an existing folder, whose own name the caller must sync.
@@ -44,9 +41,9 @@ func Create(fsys disk.FS, dir string, c Contents) error {
 	if err != nil {
 		return fmt.Errorf("create log: %w", err)
 	}
-	l.file = created
+	l.file.File = created
 	defer l.file.Close()
-	if err := l.fill(l.file, c); err != nil {
+	if err := l.fill(&l.file, c); err != nil {
 		return fmt.Errorf("write log: %w", err)
 	}
 	if err := fsys.SyncDir(dir); err != nil {
@@ -71,9 +68,9 @@ func Open(fsys disk.FS, dir string) (*Log, Contents, error) {
 	if err != nil {
 		return nil, p.Contents, err
 	}
-	l := &Log{fs: fsys, dir: dir, file: f, header: p.header, endBytes: p.endBytes, fillerEnd: p.header.filledBytes, lastSum: p.lastSum, isMarkUnsure: true}
+	l := &Log{fs: fsys, dir: dir, file: file{f, int64(len(p.file))}, header: p.header, endBytes: p.endBytes, lastSum: p.lastSum}
 	// The mark may be only in the page cache too. A log that came to rest has one frame, which needs none.
-	if p.endBytes > p.header.SyncedBytes || p.frames > 1 || !p.isTailFiller() {
+	if p.endBytes > p.header.SyncedBytes || p.frames > 1 {
 		l.header.Members = p.Members
 		if err := l.settle(p.file); err != nil {
 			_ = f.Close()
@@ -105,10 +102,10 @@ func load(fsys disk.FS, dir string) (f disk.File, p parsed, err error) {
 }
 
 // settle syncs a tail that may exist only in the page cache. It writes the tail
-// again, because the kernel marks pages clean when their sync has failed. The remains of a torn frame become filler.
+// again, because the kernel marks pages clean when their sync has failed.
 func (l *Log) settle(data []byte) error {
 	from := l.header.SyncedBytes
-	if _, err := l.file.WriteAt(l.header.appendFiller(data[from:l.endBytes], l.endBytes, l.fillerEnd), from); err != nil {
+	if _, err := l.file.WriteAt(data[from:l.endBytes], from); err != nil {
 		return err
 	}
 	if err := l.file.Sync(); err != nil {
@@ -137,31 +134,20 @@ func (l *Log) sync() error {
 	return l.file.Sync()
 }
 
-// Append durably stores the state, and the entries that follow part.Base. A frame beyond the filler needs a second
-// sync, for the mark: or else nothing could tell, once it is acknowledged and then damaged, that it was not torn.
+// Append durably stores the state, and the entries that follow part.Base. It syncs the frame, and then the mark that
+// covers it. With a single sync, nothing could tell a frame that was acknowledged and then damaged from one that was torn.
 func (l *Log) Append(part Contents) error {
 	if err := l.Note(part); err != nil {
 		return err
 	}
-	if err := l.commit(); err != nil {
+	err := l.sync()
+	if err == nil {
+		err = l.markDurably()
+	}
+	if err != nil {
 		return fmt.Errorf("append to log: %w", err)
 	}
 	return nil
-}
-
-func (l *Log) commit() error {
-	if l.isMarkUnsure {
-		if err := l.writeHeader(); err != nil {
-			return err
-		}
-	}
-	if err := l.sync(); err != nil {
-		return err
-	}
-	if l.endBytes > l.header.filledBytes {
-		return l.markDurably()
-	}
-	return l.mark()
 }
 
 // Note is Append without its syncs, for what may be lost with the power.
@@ -171,20 +157,13 @@ func (l *Log) Note(part Contents) error {
 	buf.Reset()
 	part.History = part.History[len(part.History.through(part.Base.Index)):]
 	if l.header.version == 2 { // it has the same layout, but its readers would take reigns for damage
-		l.header.version = 3
+		l.header.version = version
 	}
-	sum, err := l.header.appendFrame(buf, l.lastSum, &part)
+	sum, err := appendFrame(buf, l.lastSum, &part)
 	if err == nil {
 		l.lastSum, l.header.Members = sum, part.Members
-		_, err = l.file.WriteAt(buf.Bytes(), l.endBytes)
+		err = l.file.write(buf.Bytes(), l.endBytes)
 		l.endBytes += int64(buf.Len())
-	}
-	if err == nil && buf.Len() < bulkFrameBytes {
-		from := max(l.fillerEnd, l.endBytes)
-		buf.Reset()
-		if l.topUp(buf, l.endBytes-firstFrameOffset); buf.Len() > 0 {
-			_, err = l.file.WriteAt(buf.Bytes(), from)
-		}
 	}
 	if err != nil {
 		return fmt.Errorf("append to log: %w", err)
@@ -192,20 +171,13 @@ func (l *Log) Note(part Contents) error {
 	return nil
 }
 
-// mark records in the header that all frames and filler are durable. A log of one frame need
+// mark records in the header that all frames are durable. A log of one frame need
 // not sync it: the loss of the first frame is always seen.
 func (l *Log) mark() error {
 	if failpoint.Removed(failpoint.Fsync) {
 		return nil // a true mark would turn the missing sync into damage, which heals
 	}
-	if l.header.SyncedBytes = l.endBytes; l.header.usesFiller() {
-		l.header.filledBytes = l.fillerEnd
-	}
-	return l.writeHeader()
-}
-
-func (l *Log) writeHeader() error {
-	l.isMarkUnsure = false
+	l.header.SyncedBytes = l.endBytes
 	data, err := l.header.encode()
 	if err == nil {
 		_, err = l.file.WriteAt(data, 0)
@@ -227,15 +199,15 @@ func (l *Log) Rewrite(c Contents, shrink bool) error {
 
 func (l *Log) rewrite(c Contents, shrink bool) error {
 	sparePath := filepath.Join(l.dir, spareName)
-	if l.spare == nil || shrink {
+	if l.spare.File == nil || shrink {
 		l.closeSpare()
 		var created disk.File
 		if err := damage.WaitOut(func() (err error) { created, err = l.fs.Create(sparePath); return err }); err != nil {
 			return err
 		}
-		l.spare = created
+		l.spare = file{File: created}
 	}
-	if err := l.fill(l.spare, c); err != nil {
+	if err := l.fill(&l.spare, c); err != nil {
 		return err
 	}
 	if err := l.fs.Swap(sparePath, filepath.Join(l.dir, FileName)); err != nil {
@@ -253,7 +225,7 @@ func (l *Log) rewrite(c Contents, shrink bool) error {
 }
 
 // fill writes and syncs a whole log, and makes it the one that l appends to.
-func (l *Log) fill(f disk.File, c Contents) (err error) {
+func (l *Log) fill(f *file, c Contents) (err error) {
 	l.header = header{Salt: rand.Uint64(), Members: c.Members, version: version}
 	head, err := l.header.encode()
 	if err != nil {
@@ -263,13 +235,12 @@ func (l *Log) fill(f disk.File, c Contents) (err error) {
 	defer buffers.Put(buf)
 	buf.Reset()
 	buf.Write(head)
-	buf.Write(make([]byte, firstFrameOffset-len(head)))
-	if l.lastSum, err = l.header.appendFrame(buf, l.header.Salt, &c); err != nil {
+	buf.Write(zeros[:firstFrameOffset-len(head)])
+	if l.lastSum, err = appendFrame(buf, l.header.Salt, &c); err != nil {
 		return err
 	}
-	l.endBytes, l.fillerEnd = int64(buf.Len()), 0
-	l.topUp(buf, 0)
-	if _, err := f.WriteAt(buf.Bytes(), 0); err != nil {
+	l.endBytes = int64(buf.Len())
+	if err := f.write(buf.Bytes(), 0); err != nil {
 		return err
 	}
 	return f.Sync()
@@ -279,9 +250,9 @@ func (l *Log) fill(f disk.File, c Contents) (err error) {
 func (l *Log) SizeBytes() int64 { return l.endBytes }
 
 func (l *Log) closeSpare() {
-	if l.spare != nil {
+	if l.spare.File != nil {
 		_ = l.spare.Close() // nothing in it is needed
-		l.spare = nil
+		l.spare = file{}
 	}
 }
 

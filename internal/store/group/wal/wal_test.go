@@ -110,7 +110,7 @@ func TestNoFailedCallLosesAnEntry(t *testing.T) {
 func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 	const count = 4
 	file := fileOf(t, count)
-	used := len(WithoutFiller(file))
+	used := len(bytes.TrimRight(file, "\x00"))
 	for at := range used {
 		flipped := slices.Clone(file)
 		flipped[at] ^= 0x10
