@@ -1,6 +1,6 @@
 # Three short storms, beside `193cba1`
 
-Topic: Tests and measurements. The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes.
+Topic: Tests and measurements. The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures.
 
 `193cba1` ("old") and `e25e3e3d` ("new") ran in turn, old first, three times each, both driven by the new `tidelab`. Each pair shared a seed that no tuning had used: 8101, 8102 and 8103.
 Three nodes had 8 cores each of a quiet 32-core machine, whose cores waited for their host for 0.4 to 2.9 s in a run of three minutes.
