@@ -41,15 +41,21 @@ So `make test` now runs a quarter as many. No test's limits, load or seed change
 
 | Failed tests | 32 at once | 6 or 8 at once |
 |---|---|---|
-| `engine/capture` | 7, nearly all "did not stop within 2s" | 0 |
+| `engine/capture` | 7, nearly all "did not stop within 2s" | 0, and 1 in a second run |
 | `test/e2e` | 8 | 0 |
 | `test/faults` | 3, of which one was a wrong test | 0 |
 | `engine/fdstate` | 1 | 1 |
-| `cluster` | 7 before it was stopped | 7 |
+| `cluster` | 7 before it was stopped | 7, and 5 in a second run that was stopped |
+| `test/chaos` | 7 | 3: two for `start-time`, one for a 502 beside an orderly restart |
+| `host` | Not run | 1: a save in `TestCleanStops` took over 60 s. Alone it passed twice |
 
 What it costs on a quiet machine is not measured. It does nothing for `cluster`, which has its own bound of three: its drains and repairs outlast their 60 s.
 `0cdd2975`, which had passed CI, failed one of three such tests in the same minutes. Half of their time is in the race detector's shadow memory and in clearing fresh pages.
 We guessed that the log's filler, written eight bytes at a time, was the cause. Writing it by doubling changed nothing (58 s against 63), and was dropped.
+
+A profile of the machine had a fifth of its samples in `smp_call_function_many_cond`, where one core waits for others, which the host may have taken away.
+With nothing beside it, `cluster` passed without the race detector, and failed 2 tests of 38 with it. By themselves those two passed, in 12 and 26 s, against 15 and 26 s at `0cdd2975`.
+One is `TestReplicasMoveToNewMachinesAndEvenOut`, whose nodes share a machine, and placement for such nodes has changed since. It then passed 16 times of 16, which does not rule a rare stall out.
 
 `TestStateSurvivesSleeps/system_v` failed once: a removed segment outlived its last detach. By reading, the pager may still have held the exited child's memory,
 or a fork in the test's process may have copied the attachment through which a segment is saved. Neither is confirmed.
