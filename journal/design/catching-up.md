@@ -51,3 +51,17 @@ every leader keeps does rule that out, with no stored state. But PostgreSQL's re
 
 The home sent its images to the lagging replica, whose state did not name them yet. That replica now comes last. The second cause showed only under load, when a catch-up outlasted a claim's 3 s:
 the replica with the images gave up and passed the request to the next, which had just caught up, and booted the stack. A claim that fails while a voter is catching up is now refused, and a home that is closing waits first.
+
+## The rules as built
+
+| A voter | What happens |
+|---|---|
+| Is slower than an import | The leader slows bulk writes to that voter's pace, down to 16 MiB/s. Ordinary commits do not wait. |
+| Stops | After 3 s the stack goes on at full speed without it. |
+| Returns, and lacks more than the log has kept | It fetches a **diff**: the blocks that have changed, each once. Every block of a volume carries the index that wrote it, so neither side reads the rest. It votes meanwhile. |
+| Is new or damaged, or is a directory shard | It fetches a whole copy. So does one that fell behind before its donor was upgraded to volume format 2. |
+
+Diffs and copies travel on streams of their own, a few at a time. A diff that is cut short changes nothing.
+
+Dormant groups send no heartbeats. Instead, each node lists the groups that may differ between their members, as after a restart, and [compares them](log-per-stack.md#leading-unloading-and-members-that-were-away) until they agree.
+A replica with another history is [set aside](../../docs/cluster.md#forked-histories), never patched or deleted. A voter is replaced through a learner and joint consensus.

@@ -348,3 +348,20 @@ A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB
 | A stack stays awake for a job, and wakes for the next one even if its home has died | `test/e2e` |
 | A failed deploy leaves the old version serving; names, domains, backups and `destroy` | `test/e2e`, `test/faults` |
 | `recover`, rolling upgrades, tokens and HTTPS | `test/ops` |
+
+## Driving a cluster of your own
+
+Drive the load from a machine that stays up and can dial each node's `--http` and `--api`. It drains nodes unless given `--no-drains`, and leaves the apps `chaos-SEED-N` behind.
+
+    TIDEWELL_TOKEN=... bin/tidelab chaos drive record.jsonl.gz --api a.example:7070 --domain apps.example --duration 30m
+    bin/tidelab chaos check record.jsonl.gz faults.jsonl --timeline    # also while it is running
+
+Write a line to `faults.jsonl` for each fault that you cause, in microseconds since 1970 by the driving machine's clock:
+
+    {"fault": {"kind": "power-loss", "nodes": ["a"], "start_us": 1799154047600000, "end_us": 1799154063000000}}
+
+The kinds are `kill`, `kill-part`, `restart`, `power-loss`, `pause`, `partition`, `one-way`, `cut-link`, `clock-jump`, `slow-disk`, `full-disk`, `wipe` and `rollback`. For a partition, `nodes` is the smaller side.
+If two drivers share a cluster, give one `--no-drains`, and check its record together with the other's `drain` lines.
+
+A fault excuses only failed requests, emptied caches and waits. The checker does not know which nodes hold a stack, so any fault excuses every stack, for its length and 10 s more.
+`takeover` therefore says little while several nodes of a large cluster are away.

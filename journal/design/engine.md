@@ -100,3 +100,19 @@ of its own code, so its image is still good.
 Paths in an image are opened inside the sandbox, as the tenant, with magic links refused. The few calls that a rebuild
 needs and the sandbox denies, such as `clone3`, pass its seccomp filter only with a per-stub secret. The node wipes the
 secret from the table before the tenant runs.
+
+## The stub as a guard
+
+The few calls that a rebuild needs and the sandbox denies pass its filter only with a secret, which the node wipes before the tenant runs.
+The stub also holds a copy of every userfaultfd, and kills the other processes if the node dies. So a process that needs a page then blocks, and does not read zeros.
+
+## What is kept
+
+| Of | State |
+|---|---|
+| The tree | Pids, parents, sessions and groups (also with dead leaders), orphans, zombies and their status, the next pid |
+| A process | Signal actions, pending signals with `siginfo`, interval and POSIX timers, limits, umask, working folder, program, arguments, auxiliary vector, break, subreaper and dumpable flags, `membarrier` registrations, `oom_score_adj` |
+| A thread | Id, name, general and vector registers, the interrupted system call, signal mask and stack, robust futexes, rseq, parent-death signal, personality, nice value, policy, affinity, timer slack |
+| Memory | Addresses, protection and keys, sharing, `madvise` flags, locks, seals, stack growth, the vdso |
+
+`go test -run WakefulTwin ./internal/engine/capture` compares programs that are surveyed and put to sleep with twins that are not.

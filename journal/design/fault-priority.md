@@ -78,3 +78,9 @@ Markers in every process made the kernel's walk of the page tables longer. A sav
 | `c14f7b6`, without markers | 2.1, 2.8, 2.8 |
 | With markers | 5.7, 6.8, 6.5 |
 | With markers, skipping | 1.5, 1.1, 1.5 |
+
+## The pool as built
+
+One pool of workers serves all of a node's parts, each fault on the thread that read it. The workers are real-time threads, so on busy cores a fault does not wait for a processor.
+Each part has a budget of that time, and all together get at most half of each core. Beyond either, ordinary threads take over.
+A fault lends its priority to the copies that it must wait for, and queues for the disk only when other faults fill that.

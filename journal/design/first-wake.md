@@ -86,7 +86,7 @@ Its slowest answer took 37 to 46 ms instead of 10 to 36, and a sleep straight af
 ## How a survey works
 
 A survey finds the pages that a booted tree has touched since its marks were cleared through `/proc/PID/clear_refs`. They become its
-[first working set](../../docs/images.md#the-first-working-set). Linux counts marked pages only by mapping, so the tree is frozen, and each process:
+[first working set](#the-first-working-set). Linux counts marked pages only by mapping, so the tree is frozen, and each process:
 
 1. Cuts the mappings that were touched in part into pieces, by giving every other piece `MADV_DONTDUMP`.
 2. Waits while the node reads the counts in `smaps`.
@@ -94,3 +94,11 @@ A survey finds the pages that a booted tree has touched since its marks were cle
 
 A few such rounds narrow the pieces down to single pages. A tree that could not be saved for its
 threads' state, such as a seccomp filter of its own, is not surveyed, and one near its memory limit is not cut up.
+
+## The first working set
+
+A booted part has had no faults to learn from, so the node [surveys](../../docs/capture.md#surveys) which pages its requests touch. It clears the marks of use before a request, at
+growing intervals, and reads them when the requests pause, and at the first save. PostgreSQL is surveyed with a new session. Health checks teach nothing.
+
+What the requests of a process or of a fellow worker touched is taken as likely, and what was touched while idle, as by a collection, as doubtful. If requests touch too much
+to list, as Redmine's do, all pages of a process of up to 256 MB are guessed, and trials sort them out.

@@ -106,3 +106,24 @@ It served two other ends: open streams ended, and an owner whose own disk was at
 | Stream: a WebSocket, event stream or tunnel | Yes | 10 s; none if it began during the eviction | |
 | Command, backup or other verb | Yes | 30 s. A renewal gives way instead | |
 | Deploy, restore or rewind | Yes | The same | Another of its kind |
+
+## The phases, and where to read on
+
+| Phase | What goes on | A visit |
+|---|---|---|
+| Asleep | Nothing, on this node | Claims the stack |
+| Claiming | Steps 2 and 3 of a wake | Waits, for 3.2 s |
+| Serving, Queuing | Once idle or told to sleep, the stack waits for its turn to be saved | Enters, and cancels that |
+| Vacating | An **eviction** (a drain, a node's stop or a renewal) gives the visits their grace | Enters, and waits only for the last moments |
+| Saving, Thawing | Freeze, flush the volumes, write the pages that changed | Thaws the stack; in an eviction it waits |
+| Sealing, Ending | Commit a **seal** that names the images, and kill the processes. The images are then copied to a **standby** replica | Waits, and wakes the stack anew |
+| Copying, Away | A drain copies the images to the successor. Nothing may start here, as after a stop or a fault of this node | Goes where the images are |
+| Stalled | No quorum for 10 s, or no commit for 20 s. Open visits are cut off, and the parts kept for 5 minutes | Waits for 3.2 s, and tries another replica |
+
+| To follow | Read, under `internal/` |
+|---|---|
+| A wake | `front/proxy/entry.go`, `stack/search.go` with `home`, `stack/enter.go`, `life/visits.go`, `stack/tasks.go`, `epoch/instance.go`, `host` |
+| A sleep | `life/sleep.go`, `stack/tasks.go`, `epoch/save.go`, `standby/keeper.go` |
+| A drain | `cluster/repair/change.go` adds a replica; `stack/leaving.go` orders the eviction (`life/vacate.go`) and the copy; repair drops the old replica. `life/absence.go` ends Away |
+
+An epoch that is fenced or fails goes straight to Ending, without a seal. So does one that stalls in a seal, or with a verb inside.

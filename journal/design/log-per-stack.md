@@ -85,3 +85,14 @@ until they agree. With an empty list it has no timer.
 | The group's destruction | It deletes its replica. An empty `ID@destroyed.DAY` file stays on each member, until its first start after 30 days. |
 
 A replica is replaced through a learner and joint consensus. Groups of one or two voters work, and grow the same way.
+
+## What each operation waits for
+
+| Operation | Round trips | Syncs in a row | Notes |
+|---|---|---|---|
+| Wake (`LeadWith`) on the replica that last led | 2 | 1 | Pre-vote, then the record in the old term |
+| Any other wake | 3 | 2 | Pre-vote, vote, then the leader's first entry together with the record |
+| Commit | 1 | 1 | Bulk writes take a second, for a mark that tells damage from a torn write. The leader syncs while its followers do. Records that arrive during a sync share the next. The slower follower is not waited for; the leader's own disk is. |
+| `Confirm` (the gate) | 1 | 0 | Up to four rounds are in flight, and callers share them. It does not wait for this leader's own records to be applied. |
+
+ A leader that has rested resumes its term, unless it has restarted or another has led since.

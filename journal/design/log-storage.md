@@ -56,3 +56,16 @@ That left two separate hits, on a frame and on its echo, between a power loss an
 **Measured.** An 8 KiB commit on three replicas that share one disk took 875 µs at p50, beside 477 µs for one bare write and sync,
 and 229 µs on tmpfs. A minute earlier the same benchmark gave 7.3 ms, under a load average of 45, and a profile of the rerun found
 nothing in the log to blame. The zeros written ahead of the frames, and the header's extra sector, were not measured apart.
+
+## What each fault of the disk leads to
+
+| Fault | Result |
+|---|---|
+| Power loss during a write | The torn tail is dropped. It was never acknowledged. The disk must write each sector of 512 bytes whole or not at all, or the log counts as damaged. |
+| Power loss, then damage to the last write | If it was acknowledged, the log counts as damaged. |
+| A write or sync fails, or the disk is full | That replica stops, and is reloaded on demand. The other two carry on. |
+| The log is changed, cut short, missing, or stays unreadable | The replica neither votes nor answers until it has a copy from a leader that a quorum without it has confirmed. In a group of two, the copy comes from the other voter. |
+| A disk is slow or hangs | The stack [moves](../../docs/images.md#pacing) off it. If two or three are slow it stays, unless one write, or a cancelled save, is stuck for 20 s. |
+| A sleeping replica's log or whole folder is lost | Each node reads its sleeping logs every 10 minutes, and the other members check after it restarts. The stack is not woken. |
+| The state beside the log is damaged | The replica still votes and stores entries, and leads only to bring a whole replica up to date, until it has a copy. If no whole replica answers, it reads its own data again every five minutes, and goes on with it if it is sound. |
+| A copy or diff would leave under 48 MiB free | It stops, and is tried again alone. If it still does not fit, and a quorum of the others is whole, the replica deletes its old volumes first. |

@@ -88,3 +88,27 @@ A due time is claimed by a record after the app is up and before the call is sen
 twice; this one can lose a call if the node dies in the millisecond between. The log keeps the last 16 due
 times and not a high-water mark, because one node with its clock a year ahead would then silence the schedule
 for a year.
+
+## The records
+
+| Record | Meaning | Replicas refuse it if |
+|---|---|---|
+| activate | The claim: this node owns the stack from here | The stack has changed since the node last heard |
+| write | A change to `/data`, or to PostgreSQL's or Redis's files | The part's image is not spent yet |
+| resume | This part is about to run, so its image is spent | |
+| seal | These images match the volumes; the epoch is over | |
+| release | A new version, environment or limit | Its number is not the next |
+| point | Keep the volumes and the release as they are here, or forget earlier [points](../../docs/history.md). A seal can do both too | |
+| release that forks | It names a point of another stack, whose volumes each replica has borrowed | The stack has a release or a file |
+| seal that rewinds | It names no image, takes the volumes back to a point, and brings a release | The point is gone |
+| cache | Redis's append-only file is current from here, or is stale | |
+| watch | The release was committed before this time, so a later call that was missed may be made up | |
+| domains | The domains that the stack can vouch for, so that a hint may route them | |
+| fire | The schedules due at this time are being called | |
+
+## Silence, and withdrawn claims
+
+Any message ends a home's silence, and only the first requests wait for it. The third replica relays to the home if it can.
+
+A claim can commit after its node has stopped waiting for it, and so spend images that have not run. That node then **withdraws** it: it tells the other replicas
+that it will never act on it. Whoever claims next may run those images, and the log accepts only one such record. A withdrawal lives in memory; losing it costs a boot.

@@ -181,3 +181,49 @@ We did not confirm that, and did not see it in six runs of `c14f7b6`.
 - A sweep of 256 MB takes 3 to 9 times the disk's streaming time beyond its time awake, where `c14f7b6` took 3 to 13. The first few hundred faults only show that it is one, faults then queue behind the stream,
   and these guests pay about 3 ms for each MB of memory that they have not touched lately.
 - The scheduler's price for a page is two to three times the truth on a fast, idle disk, since it takes every request for 64 KiB. With a seventh of that price, Go's and Python's `unseen` were 18 and 23% quicker and Node's 14% slower, on a very noisy host.
+
+## The policy as built
+
+### What a fault reads
+
+There is one rule: **bring pages when the faults still expected among them would cost more than they do**, at the node's present prices.
+The faults that a burst has had nearby, in the order of the disk, stand for those to come, and count for more the longer it has lasted.
+
+| Faults are | What comes |
+|---|---|
+| Far apart | Their own pages |
+| Dense, or follow each other | A **window** of up to 256 KB, in the fault's own read. Its thread installs that while the process goes on |
+| Many in a range, on pages that pack: its pointers and small objects | All such pages of up to 64 MB, beside the process |
+| As dear so far as the rest would be; a quarter of that in a scan | The rest of the process, as a stream beside it |
+
+Only pages that fault are learned, so a dense route takes several wakes to learn.
+
+- A slow disk makes guesses dear. One with a long queue is short of requests rather than bytes, so each read there brings some neighbours.
+- A crowd of waiting requests makes faults dear, and soon has the whole process loaded. So does a process that stays awake and keeps faulting.
+- Nothing is guessed while the node is short of memory.
+
+### The working set
+
+Each listed page has a **chance** that the next wake touches it, and that decides its place:
+
+| The page is | At a wake |
+|---|---|
+| Likely, and was last wanted for the first answer | Copied in before the part runs |
+| Likely enough to be worth its read | Copied in while it runs, once a few faults have asked for such pages |
+| Unlikely | Nothing. It is listed so that its next fault is known to be a repeat |
+
+A fault or a write raises the chance. A page's first fault counts for less the more wakes have done without it, since one request more likely drew it.
+A forked child's faults count for its parent, so a new PostgreSQL backend inherits what the last one needed.
+
+An installed page does not show whether it is read. So now and then it has a **trial**: it is read but held back, and its chance rises or falls by whether it faults. That comes
+soon for a doubtful page and seldom for a sure one. Trials also speak for the other pages of the same chance, so a wrong guess about thousands is dropped within a few wakes.
+
+Of several large forked workers, a wake waits for only one. Its siblings are loaded after a head start, and do not run until then, so the waking request goes to the worker that is ready.
+
+### Trying a policy
+
+The rules are `internal/engine/policy`, which does no I/O. A node started with `--trace-wakes DIR` reads nothing ahead and records every first touch; the traces hold
+addresses and request paths, but no content. `tidelab replay` plays them on a model of a quiet node, a storm or a slow disk, beside the best that hindsight allows:
+
+    tidelab bench variety --quick --node-flag=--trace-wakes=/var/tmp/traces
+    tidelab replay /var/tmp/traces --machine storm

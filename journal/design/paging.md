@@ -167,3 +167,23 @@ We read Linux 6.12 for every way that a page can come or go unannounced. The fir
 | An unmap was undone for every fork until a moment without events | The old content, in an area that `mremap` had put there | That area has no markers |
 | A fill looks for its area before it checks for events the second time | "Unmapped" could void a page that a fork under way still had | The fork's own markers decide |
 | A seccomp listener's `poll` reports an error if a signal interrupts it, and Go's poller then gives the descriptor up | Every later held call hung. A test that signals the node's threads reproduced it | A thread of its own takes over |
+
+## Markers and forks as built
+
+userfaultfd reports `fork`, `munmap`, `mremap` and `MADV_DONTNEED`, but out of order between threads, and also when the call has failed. So events are only hints.
+Each page that has not come in has a **marker** in the page tables. The kernel copies, moves and drops a marker just as it would the page, and a process gets the
+image's content only where it has one. Before a move is followed, the process's other threads are asked through `/proc` what they have yet to report.
+A child that was forked beside a move is served once that move has been read, and its own markers say whether it has it. On a kernel whose `wchan` does not show
+where threads wait, a wake loads all memory first. A part that meets a marker whose page is not known is killed.
+
+Markers take about 10 ms of CPU and 2 MB of page tables for each GB, and add 1.5 ms to its wake (`go test ./internal/engine/pager -bench Mark`, 32 busy vCPUs, Linux 7.3).
+
+V8's heap has no markers, since it is too scattered and forks leave it out. Nor has shared memory, which is loaded at the wake, except for PostgreSQL's. On those two, a seccomp filter
+[refuses the calls](../../docs/compatibility.md#memory-calls) that could not be followed.
+
+**Forks** of a paged part each get a copy of the pages that they shared before the sleep, as they touch them. The part's [memory limit](../../docs/apps.md#limits) grows by those copies, and shrinks within seconds of their exit.
+Once the living forks of one process could take its limit in copies, that process is loaded whole, and its next fork waits for that. Later ones share its pages.
+
+One test runs seeded random sequences of these calls across sleeps, against a twin that never sleeps. In others, several threads make them and fork at once:
+
+    go test ./internal/engine/pager -run 'Twin|Threads' -twin.seeds 100

@@ -96,3 +96,12 @@ A brief wait for the disk counts against the processors to that extent, so a nod
 | The rest | Working sets; reading ahead; boots, and hand-overs that requests wait for; saves, copies and compaction |
 
 One stack for each core is rebuilt or booted at a time. While other stacks wake or fault, saves and copies get a small share of the disk and the processors.
+
+## What each move costs
+
+| The stack | A move costs | So it moves |
+|---|---|---|
+| Sleeps, and a standby has its images | A round trip | At once, if the wake would be about 100 ms slower here |
+| Is being claimed | A withdrawn claim | After a moment, for a slow disk alone |
+| Is being saved or copied, with requests held | A boot | After 2 s, for a slow disk alone, by a fresh sync on each replica |
+| Serves | A boot, its cache and its open requests | After 4 s, for a slow disk alone, and only if a crowd waits or a step stands still |

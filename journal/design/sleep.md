@@ -70,3 +70,9 @@ Node heaps are collected. There was one run of each build. The floors are estima
 | Written on all nodes, MB | 39.5 | 17.1 | 6 | |
 
 The sleep fell to 0.6 here, and the whole cycle only to 0.8. The image files are now about two fifths of a sleep.
+
+## What a save stores
+
+Pages are copied in write-protected, and the kernel notes the first write to each. A save reads those pages and the new ones, and stores
+the ones that differ from what the wake gave them, by a keyed hash. A page that most wakes write to goes in unprotected, and is compared each time.
+So is shared anonymous memory, such as PostgreSQL's buffers. A save does not touch pages that never came in. It resets nothing, so it can be cancelled or repeated.

@@ -209,3 +209,17 @@ A seccomp filter holds them until the volume is flushed. A process can have one 
 - go-fuse opens `/dev/fuse` without `O_CLOEXEC` when it mounts, so the volume mounts by itself.
 - A process that unmaps dirty pages of its own mount waits for the server while it holds its address space's lock, and the server's next page fault waits for that.
   The tests map files in a child.
+
+## Points, damage and unmounting
+
+A [point](../../docs/history.md) is a root with a bitmap of the blocks that it reaches. Copies carry every point, and share their blocks likewise.
+To bound PostgreSQL's own recovery, the node asks it for a `CHECKPOINT` once it has changed 128 MiB of blocks, or 8 MiB and then pauses.
+
+| Damage, by a wrong checksum or a read error | What happens |
+|---|---|
+| A block of a file | The read fetches it from another replica, checks it and mends the local copy. If the disk fails that write, the replica is rebuilt. |
+| The same, and no replica has that version | The stack moves, and the replica is rebuilt from the others. |
+| A listing, a tree, the inode table or `checkpoint` | The replica is rebuilt from the others. |
+
+Each node that has mounted a volume keeps one `tidewell-volume-helper`. It syncs dirty files before a sleep and reads ahead at a
+wake. When the node is killed, it aborts and removes the node's mounts, so nothing is left in state D.

@@ -67,7 +67,7 @@ programs and database files were in the page cache. The nodes shared an otherwis
 
 Most of Redmine's wait is its own work. Restoring it takes about 40 ms, and its page view takes about 115 ms with no sleep. Its very first wake,
 whose request also compiles the templates, takes about 590 ms. So it has little margin on a slower machine: where that page view takes 200 ms,
-p99 lies around the target. Its [working set](../../docs/images.md#the-working-set) is over 100 MB.
+p99 lies around the target. Its [working set](../design/paging-policy.md#the-working-set) is over 100 MB.
 
 ## The proxy beside nginx
 

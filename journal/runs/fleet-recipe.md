@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run.
 
-[The questions](fleet-questions.md) say why, and [docs/scale.md](../../docs/scale.md#running-a-fleet) explains the stages.
+[The questions](fleet-questions.md) say why, and [the stages](#the-stages) are below.
 
 ## The commands
 
@@ -42,7 +42,7 @@ A machine's share takes 17 GB of disk and 10 of memory. Rehearse with `H=127.0.3
 ## What it does not show
 
 - A request that is lost with its entry is reported apart, and a new one, with its own clock, stands for it in the storm. Clients go to a dead machine for 5 s, as if a balancer then knew.
-- The wakes are spread evenly over nodes, five each. The brief's hot nodes are in `tidelab bench storm`.
+- The wakes are spread evenly over nodes, five each. Hot nodes are in `tidelab bench storm`.
 - The audit through each replica comes after repair, so a destroyed replica is audited in its successor. It reads PostgreSQL and, in test stacks, `/data`. Caches are checked only by the requests and the first audit.
 - The second storm's wakes have a working set, and the first's are each stack's first.
 
@@ -56,3 +56,28 @@ After `prepare-reboot` each sleep is a clean stop. The audit moves the stack, re
 Each machine ends by deleting one acknowledged row of one stack, and auditing that again. That tries the comparison, but all three replicas lack the row.
 So one rehearsal gave one of its six machines a build that, after the first storm, confirmed writes to volumes that it had never mounted and dropped them.
 The first audit called none of the 24 reference stacks wrong. The one through each replica failed 15 of 39 stacks: ten on that machine, and five elsewhere, where its state had presumably spread.
+
+## The stages
+
+Every machine runs the same command, with its own `--host`. None waits for another: each works out from the flags what is due when, so their clocks must agree.
+
+    tidelab apps apps node python && go build -o witness ./internal/lab/chaos/witness/server
+    TIDEWELL_TOKEN=... tidelab fleet run --host m7 --zones 3 --dir /var/tmp/fleet --out records --programs apps --witness witness \
+        --machines m0,m1,... --start UNIX-TIME --power-loss m12 --isolate m13 --pause m14 --destroy m15
+    tidelab fleet times --machines ...     # the same timetable flags: when to inject each fault
+    tidelab fleet check FOLDER             # with every machine's --out below it
+
+| Second | Stage, on each machine |
+|---|---|
+| 0 | Start three nodes, wait until they list all others, and make 15 reference stacks |
+| 130 | Register 400 apps, put the stacks to sleep, and measure the idle nodes |
+| 260, 347 | The even storm: each stack is woken once in a minute, through any node |
+| 434 | The sharp storm, with 40% in the first second |
+| 521 | Load three test stacks as [`chaos`](../../docs/guarantees.md) does. You inject the faults, 20 s each: at 533, 570 and 607 |
+| 671 | One more storm, in whose middle the machines of `--destroy` kill their own nodes |
+| 758 | Wake each stack once more, seek each acknowledged write, wait for repair, and seek them again in each replica's own files |
+
+- A machine that is to meet a fault drives no load: another does that for it. After a loss of power, run the same command again.
+- Each machine rewrites one record after every stage, so a run that is cut short still counts. It judges its own history, which stays in `--dir`, and the record has the verdicts.
+- The checker takes the faults as planned, each `--slack` longer. A machine whose fault did not come says so.
+- No client sits on the small side of a partition. `chaos run` tries that, on one machine.

@@ -215,7 +215,7 @@ but that node [can take 6 to 14% of a core](../design/even-placement.md#measured
 
 ### Wakes and faults on 16 two-core machines
 
-As of `105ef30`, by [`tidelab fleet run`](../../docs/scale.md#running-a-fleet): 48 nodes in three zones, 6,400 registered apps and 240 stacks, with heaps of 64, 128 and 256 MB, 25 MB in PostgreSQL and 12 in Redis. The machine that lost power had stacks of half that size.
+As of `105ef30`, by [the recipe](fleet-recipe.md#the-stages): 48 nodes in three zones, 6,400 registered apps and 240 stacks, with heaps of 64, 128 and 256 MB, 25 MB in PostgreSQL and 12 in Redis. The machine that lost power had stacks of half that size.
 Four machines pretended to have another processor. Their network is a tunnel that runs on the same cores. Times are in ms, and a p99 of 240 wakes is rough.
 
 | Storm | p50 | p90 | p99 | Longest | Refused or cold | Next requests: p50, p99 |

@@ -25,7 +25,7 @@ Shorter runs by the same tester also lost nothing: 50 power cuts under small com
 
 ## Again, after the fixes that followed
 
-The lead developer, a model, ran the same script unchanged on `1431413`, with another seed, beside the whole test suite. Only the removal of the copy of an image's `/data` came later.
+A developer, a model, ran the same script unchanged on `1431413`, with another seed, beside the whole test suite. Only the removal of the copy of an image's `/data` came later.
 
 It made 104,484 calls with 67,055 acknowledged writes over 79 steps, and caught its six planted faults. Nothing was lost, doubled or stale, and no app lost its memory without cause.
 

@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. 15,000 stacks woke within a minute on 3,000 nodes with 400,000 apps: no write was lost with 13 machines killed, and p99 was 923 ms, or 1,755 with the kill. Stands: yes.
 
-One run of `7103f8ea`, by [the recipe](fleet-recipe.md), after [four smaller questions](fleet-questions.md). [docs/scale.md](../../docs/scale.md#the-whole-fleet) has its figures. It held 250 machines for 22 minutes, or 450 core-hours; the smaller runs took 197.
+One run of `7103f8ea`, by [the recipe](fleet-recipe.md), after [four smaller questions](fleet-questions.md). [Its figures](#the-figures-in-full) are below. It held 250 machines for 22 minutes, or 450 core-hours; the smaller runs took 197.
 **Only 15,711 apps had started:** 8,250 stacks with a heap of 16 MB, 4,500 with 32 and 2,250 with 64, and 711 test stacks. Processors differ by up to a factor of two between machines, and the tunnels' speed between runs.
 
 ## What the wakes waited for
@@ -53,3 +53,40 @@ The default `--repair-after` would have kept those out of this storm, but not ou
 | The balance at 250 nodes, and after a doubling | [Shown](../design/even-placement.md#measured), but stopped before it rested. At `7103f8ea`, 12 nodes with 1,920 apps were doubled: after 183 s no replica moved for a minute, and the fullest had 1.10 times the mean |
 | The fleet's run and its audit | Here. The 500 ms is missed |
 | A node's idle cost at 40,000 replicas | [Not shown](../bugs/open/many-replicas-idle-cost.md) |
+
+## The figures in full
+
+One run of `7103f8ea`, by `tidelab fleet run`: 3,000 nodes in three zones, twelve on each of 250 virtual machines with five cores and 20 GB. The clients and the network's tunnels ran on those cores too.
+In a storm the hosts took away 7% of the median machine's time, and 43% of the worst one's.
+
+Of 400,211 apps, **384,500 were only registered**. The 15,000 that woke were Node and Python, with heaps of 16, 32 and 64 MB, 2 MB in PostgreSQL and 1 in Redis. The other 711 were test stacks under the [checker](../../docs/guarantees.md).
+Each storm woke every stack once, evenly over a minute, through any node. In the middle of the second, 13 machines of one zone were killed and cut off. Times are in ms.
+
+| | Wakes | p50 | p90 | p99 | Refused | Cold or failed |
+|---|---|---|---|---|---|---|
+| Each stack's first wake | 15,000 | 141 | 328 | **923** | 3 | 0 |
+| With the kill | 15,000 | 170 | 530 | **1,755** | 6 | 2 |
+| … before it | 6,218 | 133 | 273 | 739 | 0 | 0 |
+| … whose home was killed | 430 | 455 | 961 | about 2,400 | 0 | 2 |
+| … during repair, with `--repair-after=15s` | 4,215 | 299 | 934 | 2,842 | 6 | 0 |
+
+**Two things flatter these figures.** After 333 of the run's 45,000 sleeps the stack still had an open file, a cached page or a process 15 s later, and the run went on.
+And 1,589 of the 9,299 requests that entered at a doomed machine were lost with it: a new one, with a new clock, stands for each. Eight more wakes count as misses because their answers did not say that they had woken.
+
+| | |
+|---|---|
+| Next requests, 360,000 in each storm | p99 384, with 127 refused. With the kill 1,982, with 557 refused, 251 that met a boot and 1 failure |
+| Until every app had three replicas again | At most 98 s. None lost its quorum |
+| Audit, in the files of each replica | All 47,143 replicas had every acknowledged write: 811,271 rows, and the test stacks'. It found all 237 planted losses |
+| The checker | No lost or doubled write, stale read or late refusal. One test stack was silent for 10.1 s, and booted though its home lived |
+| An idle node: the median, and the worst | 1.9% of a core (5.7), 102 MB (171), 80 connections (670), 6 messages a second (13) |
+| Joining, 15 s after the seeds | 9 s |
+| Registering | 229 s |
+| Replicas on a node at the end | 344 to 670, with a mean of 422 |
+
+## The next limits, on paper
+
+- **Two of three.** Losing a random 5% of the machines leaves 2,900 of 400,000 stacks waiting for the operator. No placement of three replicas [changes that share](../design/placement.md#can-placement-save-more-quorums).
+- **Connections for look-ups.** A wake looks its app up at any replica of the shard, so in a fleet-wide storm each of those can hear from a seventh of the nodes.
+- **The list of nodes.** Every node holds all of it, and each join reaches every node about five times. At 30,000 nodes that would pass the 50 MB of an empty node.
+- **64 shards.** Each is held in memory and checkpointed whole. At 4 million apps a shard would be about 6 MB.

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank C11.
 
-**Found by** the lead developer, a model, in one full run. Seven runs of that package in a search for flakes had not shown it.
+**Found by** a developer, a model, in one full run. Seven runs of that package in a search for flakes had not shown it.
 
 **Cause.** It is a bug of Go 1.26, which `internal/lab/sim` already avoids by using one thread. Under `synctest`, a timer that is due as it is made fires at once, in the caller's thread.
 All such timers share one context of the race detector, and two at a time corrupt it. Nodes are not affected.

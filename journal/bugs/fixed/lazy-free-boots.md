@@ -13,7 +13,7 @@ before they had come in, which leaves their markers in place.
 The kernel does not reclaim a page that forks share, so those are still saved, once.
 
 **What it could harm.** A page that is written to after `MADV_FREE` must stay, and the test checks one in each range. The reclaim may split huge pages, also in a save that is then called off.
-The first fix reclaimed the whole area. The lead, a model, saw by reading that this ignores `memory.swappiness`, and could send the area to swap, so it was left out on machines with swap and cgroups of version 1.
+The first fix reclaimed the whole area. A developer, a model, saw by reading that this ignores `memory.swappiness`, and could send the area to swap, so it was left out on machines with swap and cgroups of version 1.
 Now the save names only the pages that `/proc/kpageflags` shows as anonymous and not backed by swap. By our knowledge of the kernel, a reclaim that finds such a page dirty keeps it in memory. That costs one read for each resident page of those areas.
 We could not try a machine with swap.
 

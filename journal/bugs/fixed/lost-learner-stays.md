@@ -2,7 +2,7 @@
 
 Status: fixed. Rank C4.
 
-**Found by** the lead developer, a model, as one failure of `TestALostReplicasSuccessorIsSuppliedBeforeItVotes` on a busy machine.
+**Found by** a developer, a model, as one failure of `TestALostReplicasSuccessorIsSuppliedBeforeItVotes` on a busy machine.
 
 **How it showed.** A group still named a retired node as a learner a minute later. A drain of a node that is down waits until no group names it, so it would have waited too.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank C11.
 
-**Found by** the lead developer, a model, in full runs beside other work.
+**Found by** a developer, a model, in full runs beside other work.
 
 | Tests | How it showed | Cause | Fix |
 |---|---|---|---|
