@@ -100,3 +100,7 @@ error ends the restore, also in a view that needs a skipped extension or a polic
 A check or foreign key that old rows no longer pass, such as one that reads the clock, comes back as `NOT VALID`; a partitioned table's key then moves to its partitions. A materialized view is refreshed, under the app's policies if it forces row security, and comes back unpopulated if that fails.
 If the app has a function that catches errors, the views that call its functions are refreshed again, once the others have rows.
 Settings from `ALTER DATABASE` and `ALTER ROLE` stay, unless the backup sets them too, or one of them may be what keeps the app from logging in, or the present database does not start; the restore then says so. Indexes and materialized views are filled under them.
+
+## When a database restarts for a backup
+
+The database restarts before its first backup if it has many thousands of tables, or forces row security and is older than the role `backup`. It also restarts for a backup or restore if the app has taken every connection.

@@ -58,3 +58,12 @@ A pair that fits and is in date needs no quorum to vouch for it. So a handshake 
 
 Orders are counted for each app, in the directory. A flat budget cannot work: an honest app needs 40 certificates at once, and 40 failing ones cost 80 orders. So an attempt counts as a failure until it succeeds, ten of those are allowed
 in an hour, and a burst waits for outcomes. The tenant that had caused 300 orders now caused 20. Five such tenants could still spend the account in three hours.
+
+## What each operation needs
+
+| Operation | Needs |
+|---|---|
+| Route a request, by name or by domain; serve an issued certificate; `status`, `logs` | Any one copy of the shard. An old answer does no harm, since the stack's own log checks it. |
+| Route by a domain that the stack has yet to learn: one from before an upgrade or a `recover`, until its first request, or any while a node runs an earlier release | The shard's quorum within the last second; otherwise 503. |
+| Other verbs that name an app; answer "no such app" | The shard's quorum; otherwise 503. `domains remove` needs the app's too. |
+| `ls`, `tokens list` | Nothing. They name on standard error the shards that were read without a quorum, or not at all. The API fails instead, unless it is given `?partial=true`, and then names them in `lacks`. |

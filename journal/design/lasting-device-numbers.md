@@ -34,3 +34,8 @@ had to go higher still: we saw 48,000 taken, where about 600 were in use.
 | Keeping the root's overlay too | Sandboxes could no longer be made ahead |
 
 **Cost.** A sleeping app has a superblock and a mount in the kernel for `/usr`, for `/opt` and for each shared folder. Regaining numbers near 1,500 adds under 0.3 s to a node's start, and stops at 10 s. Linux allows 100,000 mounts on the shelf; past that, numbers change.
+
+## The volume's number
+
+SQLite knows an open database by its device and inode numbers. In `/data` both last through every sleep and move: the volume is mounted on an empty loop device whose number
+follows from the stack's identity. If a former home on the same machine still has that device, the volume gets another, which its later wakes ask for.

@@ -127,3 +127,14 @@ It served two other ends: open streams ended, and an owner whose own disk was at
 | A drain | `cluster/repair/change.go` adds a replica; `stack/leaving.go` orders the eviction (`life/vacate.go`) and the copy; repair drops the old replica. `life/absence.go` ends Away |
 
 An epoch that is fenced or fails goes straight to Ending, without a seal. So does one that stalls in a seal, or with a verb inside.
+
+## A node's stop, step by step
+
+On SIGTERM a node:
+
+1. goes on serving for up to 10 s, so that open requests and streams can end. Then it holds new requests, and gives those that came meanwhile another 10 s. While it waits for a slow one, such as a long poll, it holds only that route. Streams that are left are cut;
+2. puts its stacks to sleep and copies their images to a standby, which wakes them from then on. Held requests wait for that, for up to 2 minutes. A large app's copy can take seconds;
+3. gives 10 s to the requests that it relays to other nodes, and 30 s to deploys and restores that entered through its API, and exits. If the home of one of its stacks was told to stop within half a second of it, it stays until that stack is asleep.
+
+Commands, deploys, backups and restores get 30 s, or half of `--shutdown-grace` (80 s) if that is less, and then fail. The same holds in a drain and in `prepare-reboot`.
+Requests get less time if the saves would otherwise have under an eighth of the grace. A failed save is tried again. A stack that is not saved when the grace ends is killed, and boots elsewhere.

@@ -79,3 +79,8 @@ less than a third of its neighbours declares nobody down. The list only guides p
 A node whose probes take over 100 ms, and four times as long as its neighbours', for 15 s calls itself `slow`. It then leads no shard, is no gateway, and is the last to be asked or given a new stack. Awake stacks stay on it until you `move` them.
 
 A node shakes hands with only so many newcomers at once, and the rest come back after a growing, random time. Seeds and members always pass.
+
+## A single seed
+
+A single seed can take members if it names itself and has a `--key-file` outside its folder. The risk is a second cluster, which it founds if it is wiped while cut off, or over 7 days after it was retired.
+So until it has had an app or a member, it answers 503 in place of 404. When the larger cluster reaches it, it exits, and joins that one at its next start. Apps deployed to it in between are set aside in `groups.discarded`.

@@ -21,3 +21,8 @@ agreeing. So while a part is down or booting, its port is steered to the node, w
 
 **The app still boots after its neighbours**, although holding would allow it to boot beside them. Its first pooled connections would then go through a relay for as long as it stays
 awake, and a long recovery could trip its connect timeout. Waiting cost 250 ms of a 590 ms cold start (`tidelab bench cold`, 32 MB heap, 16 MB database, 5 wakes), inside the goal of the app's own boot plus 1 s.
+
+## Acknowledgements and keepalives
+
+A reply that comes within 2 s of an outbound request may be only an acknowledgement, so the stack still waits the 60 s if the connection stays open. Keepalives that look like that, and
+retries at a server that is down, delay sleep by a minute, or two at most.

@@ -65,3 +65,5 @@ The checker keeps each state as the stretches of time whose writes it holds. Aft
 | 1, about 300 and at low priority; three rounds | 18, 165 ms | 4.2, 4.4 s |
 
 The goals are 100 ms, and 3 s plus the boot. The 2 GB case did not end in the time that it had, and wakes have not been timed with and without points. Both need a quiet machine.
+
+A history's room is checked every 2 s while the app writes, and every 10 minutes while it sleeps.

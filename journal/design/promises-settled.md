@@ -51,3 +51,14 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | N24 | A bad block fails a request; a slow boot gives 503 | Limit: checking a whole image first would cost the 500 ms, and the refusal is due within 5 s |
 | N25 | The 10 s is missed for a large database | Fixed for the database's replay; a [known issue](../bugs/open/slow-takeover.md) after a missed import, and while kept files are fetched. An app's own boot is not the platform's to shorten |
 | N26 | No cold start with a bad release, two nodes away, a lagging replica or a hung disk | In turn: [fixed](../bugs/fixed/damaged-release.md); a limit, since one node cannot know that it is the only writer; N25; N14 |
+
+## What was not always kept
+
+| Promise | Is broken when |
+|---|---|
+| [`wake-time`](../bugs/open/wake-target-missed.md) | Wakes come in a storm, or a drain must copy a large, busy stack (about 4.5 s with 400 MB of heap). Some late wakes have no known cause. |
+| [`takeover`](../bugs/open/slow-takeover.md) | The second replica must first catch up on an import (14.5 s for 4 GB), or kept files must be fetched. On a slow disk or after a pause it takes 8 s. |
+| [`refusal-time`](../bugs/open/late-refusals.md) | A node is starved of processor time. A request can then get a late 504, or a 502. |
+| [`cache-kept`, `memory-kept`](../bugs/open/starved-node-boots.md) | A node is so starved that it sends nothing for 1.5 s, and so counts as paused. Or a node with a slow disk is drained. |
+| [`planned`](../bugs/open/starved-hand-over-refuses.md) | The machine is short of processor time. That can also cost a cache. |
+| [`outcomes`](../bugs/open/stuck-disk-hangs.md) | A request waits without limit, because two or three of its stack's disks are slow. Or the database or the cache hangs in a read of a system file. Or the app hangs on a file while it writes to `/data`, or in an answer that has begun on a stack that cannot move. |

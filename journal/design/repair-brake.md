@@ -60,3 +60,8 @@ After it, 9 inserts of 16 were still refused, with one disk at 95%, as in the te
 
 - The first test of the returning copy passed without the change. In a small cluster the move back began before the returning node had looked at its groups. It now holds the move, as a long queue would.
 - The first test of the floor passed without the guard on the copy, since many small replicas let the probes' flag stop repair first. It now has one replica that is larger than the room.
+
+## Two smaller rules
+
+- If a lost node's replacement shares a zone or machine with another replica, the lost node takes its place back if it returns within a week.
+- A lost voter stays in its groups until there is a node to take its place.

@@ -71,3 +71,17 @@ An HTTP/1 client may shut down its sending side after a request, and still gets 
 | Resets the connection or its HTTP/2 stream, or closes it in an event stream | At once; within a second if it had sent bytes that are still unread |
 | Closes it before the response has begun | Once the request is 5 s old. To find out, the proxy sends the first bytes of the status line early. |
 | Closes it in a response | At once if the request is 5 s old, else when the app next writes, or TCP's keep-alive fails |
+
+## How uploads and upgrades end
+
+| What happens | What follows |
+|---|---|
+| The app answers before it has read the body | The client gets the answer, and the app the rest of the body. Only HTTP/2 with a status of 300 or more ends the upload. Otherwise an HTTP/2 response ends once the request has, or the app has closed. |
+| The request is refused, or the app closes early | The rest of the body is read and dropped for up to 30 s, so a client that sends first still gets its answer |
+| The client fails in mid-body | The app's connection is reset |
+| One end of an upgraded connection stops sending | The other is told, and may go on until it has been silent for a minute |
+| One end of it fails | The other gets what had reached the node, and then a reset |
+| The other is slow to read those last bytes | It has a minute, and the time to read at 1 KB/s what it has been sent, up to an hour. That starts anew whenever it takes more. |
+| An upgrade has a body of over 32 KiB or of unknown length | The app gets the request without `Upgrade` |
+
+A partial response must never look whole. For that reason, an app's closing of a body counts as a failure while it is being stopped, or after its main process has crashed or any has been killed for memory. The same goes for an upgraded connection, except within [the time to stop](../../docs/deploying.md#stopping).

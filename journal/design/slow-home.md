@@ -65,3 +65,12 @@ A copy made that early buys nothing for the same reason, so the product waits fo
 | The same, for a stack that had just been sealed | The session's clean-up was waited for without limit | From an outpaced disk it is waited for 2 s |
 | At 200 IOPS half the moves came after 7 to 9 s, not 4 | The measured speed of reads takes seconds to follow a cap, and until then waits for pages excused the disk | Slow syncs beside a quicker replica count at once |
 | A stack that woke just after a cap stayed 12 s | The door refused all but 9 requests, so there never was a crowd | On a crawling disk, refusals count as one |
+
+## When a home gives way
+
+| Fault | What happens |
+|---|---|
+| The home's syncs take over 1 s, and the other two replicas' do not | A stack with an open request moves after about 4 s, as after a crash. A drain may wait for that disk. |
+| The home's disk is outpaced: it does under about 700 IOPS, and another replica's is four times quicker | It offers wakes to their standbys, and withdraws a claim that takes 200 ms. Either way the stack wakes from its images. |
+| An awake stack's disk is outpaced, or its commits lag 15 ms behind both other replicas' | The stack moves after about 4 s, as after a crash, if its requests queue for the disk or are refused. A lone slow request is left to finish. |
+| A node is drained whose disk is outpaced | A request waits 2 s for the stack to be saved and copied, and then the stack boots elsewhere. |

@@ -37,3 +37,8 @@ Killing it would be simpler, but drops its requests and jobs. Holding its call u
 `/etc/passwd` agrees, since Java and ssh ask it. An app that sets `HOME` gets no cache variables: it may keep gigabytes of models there on purpose.
 
 **Tests.** `TestVersionsShareNoFiles` in `test/e2e` has each order of first writes.
+
+## A first file during a deploy
+
+If `/data` gets its first file during a deploy, only the version that wrote it may go on writing, and the other gets `EROFS`. If that is the new version, it boots again once the old one has gone.
+If it is the `release:` line, deploy again.

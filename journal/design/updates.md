@@ -74,3 +74,19 @@ This has since been [fixed](../bugs/fixed/missed-seal-boots.md).
 `TestAChangeOfKernelKeepsTheKeys` failed in a full run, then in 1 of 4 runs alone. After `prepare-reboot` of the second node the cache's counter was 1
 instead of 6; the database was right. The cause is not known. Not yet checked: whether the data-only image reaches the next home when kernels are
 mixed, and whether the later hedge of a push (`c06c26e`) plays a part.
+
+## When a running stack sees an update
+
+A boot or a command sees an update at once. A running stack sees it within a second, or about ten for `/etc` and for files that it has open or mapped.
+File watches do not fire for it. A file in `/etc` that the stack holds, or one that is replaced over 30 times, stays as it is until the next sleep.
+PostgreSQL is the exception: it sees a copy of the modules of its own build, taken as it boots or wakes. So a new extension is there after its next sleep or renewal.
+
+## When stacks are renewed
+
+| `--renew-within` (24 h) | Who is renewed, one at a time |
+|---|---|
+| From 10% to 50% of it | Sleeping stacks, each at a moment of its own. A visitor who comes during those seconds waits for the boot. |
+| From 75% to 85% | Stacks that are still awake. Their requests are held as in a restart, and get a 503 if the boot takes over 4.5 s. |
+
+The time counts from the update, or for an awake stack from when the node noticed it. `0` renews nothing. A renewal that fails is logged and tried again.
+A copy is deleted half an hour after its last image, or sooner with a short `--renew-within`.

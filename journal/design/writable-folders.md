@@ -28,3 +28,7 @@ Git's placeholders are not copied, and no record is written until a file is. Oth
 So it counts only if it has more than what distributions and package managers leave, and `deploy` says so.
 
 **Limits.** An app that renames a folder in `/data/.persisted` boots at its next wake, with a new one. If it also makes another of that name, the wake shows that one. With 3,000 files and 73 MB, on three nodes with their data in memory, a first deploy took 11 s, one with a changed file 5.6 s with its upload, and a restart 0.4 s.
+
+## When a release's file is put aside
+
+A release's new file is put aside where it might harm the app's own data. That happens if the app has changed or is writing one of the release's files in that folder, or if the new file would replace one beside a file of the app's, or is named after one, as `db-wal` is.
