@@ -31,9 +31,10 @@ type bug struct {
 type kind int
 
 const (
-	slow  kind = iota // always shows, and runs under the long tag
-	quick             // always shows within seconds, even on a busy machine
-	race              // may not show, and runs under the long tag
+	slow   kind = iota // always shows, and runs under the long tag
+	quick              // always shows within seconds, even on a busy machine
+	timed              // shows unless the machine is too quick or too small for it, and runs under the long tag
+	unseen             // has never shown its bug, so it must find the product right; runs under the long tag
 )
 
 const (
@@ -65,6 +66,9 @@ func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
 			defer func() { <-running }()
 			status, output := runScript(t, b.script, limit)
 			report, err := b.judge(status, output)
+			if errors.Is(err, errNotHere) {
+				t.Skipf("%v: %s", err, report)
+			}
 			require.NoError(t, err, "see journal/bugs/open/%s\n%s", b.journal, output)
 			t.Log(report)
 		})
@@ -73,6 +77,8 @@ func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
 
 var (
 	errGone      = errors.New("the bug has gone: remove the script and its known issue")
+	errNotHere   = errors.New("the bug did not show on this machine")
+	errShown     = errors.New("the bug has shown at last: put this output in its entry")
 	errNoVerdict = errors.New("the script could not tell")
 )
 
@@ -80,11 +86,16 @@ var (
 func (b bug) judge(status int, output string) (report string, err error) {
 	verdict := verdictLine.FindString(output)
 	isRight := status == 0 && strings.HasPrefix(verdict, "right")
+	showed := status == 1 && strings.HasPrefix(verdict, "BUG")
 	switch {
-	case status == 1 && strings.HasPrefix(verdict, "BUG"):
+	case showed && b.kind == unseen:
+		return "", errShown
+	case showed:
 		return "failed as expected. " + verdict, nil
-	case isRight && b.kind == race:
-		return "the race did not show this time. " + verdict, nil
+	case isRight && b.kind == unseen:
+		return verdict, nil
+	case isRight && b.kind == timed:
+		return verdict, errNotHere
 	case isRight:
 		return "", errGone
 	default:
@@ -92,7 +103,7 @@ func (b bug) judge(status int, output string) (report string, err error) {
 	}
 }
 
-func TestOnlyTheBugOrAMissedRacePasses(t *testing.T) {
+func TestEachScriptPassesWithOnlyOneVerdict(t *testing.T) {
 	for _, c := range []struct {
 		kind   kind
 		status int
@@ -102,9 +113,12 @@ func TestOnlyTheBugOrAMissedRacePasses(t *testing.T) {
 		{quick, 1, "deployed\nBUG: lost a row\n", nil},
 		{quick, 0, "right: kept the row\n", errGone},
 		{slow, 0, "right: kept the row\n", errGone},
-		{race, 0, "right: kept the row\n", nil},
-		{race, 0, "", errNoVerdict},
-		{race, 2, "cannot tell: no cluster\n", errNoVerdict},
+		{timed, 1, "BUG: lost a row\n", nil},
+		{timed, 0, "right: kept the row\n", errNotHere},
+		{unseen, 0, "right: kept the row\n", nil},
+		{unseen, 1, "BUG: lost a row\n", errShown},
+		{unseen, 0, "", errNoVerdict},
+		{timed, 2, "cannot tell: no cluster\n", errNoVerdict},
 		{slow, 1, "ModuleNotFoundError: No module named 'h2'\n", errNoVerdict},
 	} {
 		_, err := bug{kind: c.kind}.judge(c.status, c.output)

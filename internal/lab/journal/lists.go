@@ -24,7 +24,7 @@ A closed one needed no fix, or has none and is a stated limit.
 
 const knownIssuesHead = `# Known issues
 
-These bugs are open, worst first. Each one's page names the test that shows it, or tries to; most are scripts in [test/known](../test/known), which are expected to fail.
+These bugs are open, worst first. Each one's page names the test that shows it, or says why there is none. Most are scripts in [test/known](../test/known), which are expected to fail.
 `
 
 var classHeadings = map[string]string{"A": "Lost data", "B": "Wrong answers, and limits that do not hold", "C": "Outages, delays and lost work"}

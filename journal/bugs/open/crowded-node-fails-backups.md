@@ -16,3 +16,5 @@ The backup's files are kept, under a name that says that they are untried.
 | Nodes report a trial's bytes as free | The count lags the trial by a second, and the report by more. Crediting ahead lets a small volume and the trial together take the disk down to about 32 MiB |
 | Look at the disk more often, with a smaller margin | It only narrows the range, and a starved node misses its looks |
 | Try small dumps in memory | A second way to run a trial, whose memory comes out of the other apps' |
+
+**Test.** `backups/neighbour_fails_backups.py` in `test/known`, expected to fail.

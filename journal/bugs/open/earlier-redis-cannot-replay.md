@@ -10,4 +10,4 @@ Status: open. Rank C.
 
 **Not fixed.** Nothing is lost, and the error now names `move`. A cure would hand the stack to each other replica once, without passing a damaged file around for ever.
 
-**Test.** None: it needs two versions of Redis.
+**Test.** `cluster/earlier_redis_stays_down.py` in `test/known`, expected to fail. A Redis with one command turned off stands in for the earlier version.

@@ -20,3 +20,4 @@ Two more ways were weighed, by reading. Tracing the parent's forks comes too lat
 We did not repeat the kill by a survey, which leaves a tree near its limit uncut.
 
 **Tests.** `TestManyForksShareWhatTheirParentLoadsForThem`. What remains is `images/known29_forks_killed.py` in `test/known`, expected to fail.
+With a table of 150 MB it passed on a quieter machine, probably because the app was [loaded whole](../../design/choosing-whole-loads.md). Its 200 MB are too near the limit for that.

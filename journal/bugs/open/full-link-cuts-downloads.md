@@ -1,4 +1,4 @@
-# Hundreds of downloads on a full link get a few of their number broken off
+# Hundreds of downloads on a full link get a few of their number broken off.
 
 Status: partly fixed. Rank C.
 
@@ -11,3 +11,5 @@ In the four that were traced, the home's `write` failed with `ETIMEDOUT`, toward
 
 **Likely cause.** The machine's own queue refuses every packet of an unlucky connection, and the kernel gives it up after `tcp_retries2` tries.
 That could hit a neighbour's large response too. A fair queue such as `fq_codel` should prevent it, but was not tried.
+
+**Test.** None. It needs a shaped link and a busy machine, and cuts under 2% of the downloads. Until the cause is confirmed, a script could not tell the node's fault from the kernel's.

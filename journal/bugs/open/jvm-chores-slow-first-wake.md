@@ -8,4 +8,4 @@ Found by the tester of time asleep, a model. It came with [counting that time](.
 
 **Cause.** The VM thread and the periodic thread fall due, and fault one by one through pages that no working set has yet. Not waiting for the second gained nothing that could be measured.
 
-**Test.** None: it is a timing.
+**Test.** None. It showed only at a load of 170, where other wakes are late too, so a script could not tell this cause from the others. `tidelab bench variety` reports the wait as `timers`.

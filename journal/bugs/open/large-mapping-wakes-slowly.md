@@ -13,4 +13,4 @@ Sparing only the mapping gained nothing: Python keeps the file open too, and tha
 
 **What remains.** The machine's own files can be replaced, so they are still read. So are a container image's, which the engine cannot tell from those. Keeping the digests across a restart would mend both.
 
-**Test.** `TestOnlyALargeUnchangedFileOfAReleaseIsMappedUnread`. What remains has none.
+**Test.** `TestOnlyALargeUnchangedFileOfAReleaseIsMappedUnread`. What remains is `images/large_mapping_is_read.py` in `test/known`, expected to fail. It counts the bytes that the node reads.

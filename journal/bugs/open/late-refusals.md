@@ -1,4 +1,4 @@
-# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504
+# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504.
 
 Status: partly fixed. Rank C9.
 

@@ -1,4 +1,4 @@
-# A node with 40,000 replicas is not idle while it sweeps
+# A node with 40,000 replicas is not idle while it sweeps.
 
 Status: partly fixed. Rank C.
 

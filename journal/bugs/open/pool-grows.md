@@ -1,4 +1,4 @@
-# Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors
+# Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors.
 
 Status: partly fixed. Rank C9.
 

@@ -9,4 +9,4 @@ In `193cba1` the same client lived through two wakes by a request, which beat Re
 
 **Cause.** Redis measures idleness by the wall clock, which no namespace can shift. A cure would lift the setting before a sleep, and put it back one timeout after the wake.
 
-**Test.** None yet.
+**Test.** `images/redis_timeout_counts_sleep.py` in `test/known`, expected to fail.

@@ -1,4 +1,4 @@
-# With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained
+# With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained.
 
 Status: partly fixed. Rank C9.
 

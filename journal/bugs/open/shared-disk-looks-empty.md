@@ -13,4 +13,4 @@ Replicas now move from the first to the second. By the earlier rule they moved t
 
 **A way.** Share out the free space plus the bytes of all sharers, which a node does not know yet. Capping the size at four times the free space needs no new report, but was not tried for moves back and forth.
 
-**Test.** None.
+**Test.** `TestANearlyFullSharedDiskStillLooksEmpty` in `internal/cluster/placement`, with the tag `long`, passes only while the bug shows.

@@ -1,4 +1,4 @@
-# A history that makes its own disk short loses more points than it must
+# A history that makes its own disk short loses more points than it must.
 
 Status: open. Rank C.
 
@@ -10,3 +10,5 @@ so marks that are seconds old go where dropping the oldest would have ended the 
 - Other replicas report their disks late. A check every 2 s would take the same shortfall off again and again, so a cut must wait for a report that follows the last one.
 - A cramped node says only that it is, not by how much.
 - A rewind's preview relies on the room to say whether its undo will stay.
+
+**Test.** `backups/short_disk_drops_marks.py` in `test/known`, expected to fail.

@@ -1,4 +1,4 @@
-# An app with slow answers is sent far too much before its overload shows
+# An app with slow answers is sent far too much before its overload shows.
 
 Status: open. Rank C.
 
@@ -8,3 +8,5 @@ Status: open. Rank C.
 By reading, an app that shares its processor between all its requests, of very uneven sizes, may never be limited.
 
 **Cause.** A queue is known only from answers that get slower, which takes three or four answer times. Until then the requests look like long polls. See [overload](../../design/overload.md).
+
+**Test.** `TestASlowAppIsStillSwamped` in `internal/front/line`, with the tag `long`, passes only while the bug shows: the app keeps 66% of its rate.

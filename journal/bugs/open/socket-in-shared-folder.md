@@ -8,4 +8,4 @@ Status: open. Rank C.
 
 **A way.** The check that covers replaced files every 10 s could mount the new socket too. Finding the sockets in a folder takes a walk of it.
 
-**Test.** None yet.
+**Test.** `images/socket_in_shared_folder.py` in `test/known`, expected to fail. It shows the refusal, and not the socket that is made anew.

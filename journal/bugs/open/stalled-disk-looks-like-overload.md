@@ -10,4 +10,4 @@ Its writes had been waiting for over 10 s, at a time when those of a second clus
 
 The manual allows such a refusal, and the checker does not. So the test fails when its machine's disk stalls. A stall of 30 s or more also breaks `outcomes`, as 1 of 7 runs did at a load of 500.
 
-**Test.** That one, beside heavy work on the same disk.
+**Test.** None shows it at will. `TestChoresHoldBesideFullAndDamagedDisks` can, beside heavy work on the same disk.

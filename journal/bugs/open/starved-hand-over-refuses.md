@@ -1,4 +1,4 @@
-# On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over
+# On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over.
 
 Status: partly fixed. Rank C9.
 

@@ -1,4 +1,4 @@
-# A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move
+# A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move.
 
 Status: partly fixed. Rank C9.
 

@@ -10,3 +10,5 @@ That was 6 of 8 at `193cba1`, and 8 of 8 today. On a node that is confined to tw
 **Likely cause.** Processes are stopped one after the other, and each needs a moment of processor time to stop. Those that still run use up each period's quota.
 
 **A way.** Ask all the children of a process to stop before waiting for any.
+
+**Test.** `images/throttled_crowd.py` in `test/known`, expected to fail. It needs many cores.

@@ -1,5 +1,6 @@
-"""An app with a table of 150 MB and a limit of 256 MB has 12 descendants, each forked by the one before, that only
+"""An app with a table of 200 MB and a limit of 256 MB has 12 descendants, each forked by the one before, that only
 read the table. After a wake each gets a copy, and they are killed. --control leaves the sleep out.
+The table is too near the limit to be loaded whole.
 """
 
 from common import c_app, nap, start
@@ -8,7 +9,7 @@ from lib import verdict
 c, boot = start(
     c_app(
         r"""
-enum { SIZE = 150 << 20, CHILDREN = 12 }; static char *table;
+enum { SIZE = 200 << 20, CHILDREN = 12 }; static char *table;
 static void setup(void) { table = malloc(SIZE); memset(table, 1, SIZE); }
 static void handle(const char *path, char *json) {
   int done[2], hold[2], read_it[2], good = 0, depth = 0; char byte; pipe(done); pipe(hold); pipe(read_it);

@@ -1,23 +1,24 @@
-"""An app has a cache of 600 MiB in shared memory, as APCu or nginx keep one, and a request reads one page. The control's is private."""
+"""An app has a cache of 600 MiB in shared memory, as APCu or nginx keep one, and a request reads one page.
+The control's cache is private. Both are too near their limit to be loaded whole by choice.
+"""
 
-import signal
+from common import booted, ok, py_app, start
+from lib import CONTROL, unsure, verdict
 
-from common import py_app, start
-from lib import CONTROL, pct, verdict
+SIZE_MIB = 600
+CODE = f"""
+cache = mmap.mmap(-1, {SIZE_MIB} << 20, flags=mmap.{"MAP_PRIVATE" if CONTROL else "MAP_SHARED"})
+for _ in range({SIZE_MIB}): cache.write(os.urandom(1 << 20))
+def loaded_mib():
+    import ctypes
+    pages, first = (ctypes.c_ubyte * (len(cache) >> 12))(), ctypes.c_char.from_buffer(cache)
+    assert first.value and ctypes.CDLL(None).mincore(ctypes.byref(first), ctypes.c_size_t(len(cache)), pages) == 0
+    return sum(page & 1 for page in pages) >> 8
+"""
 
-signal.alarm(300)
-c, boot = start(
-    py_app(
-        "M = mmap.mmap(-1, 600 << 20, flags=%d)\nfor i in range(600): M.write(os.urandom(1 << 20))\ndef work(): return M[999:1003].hex()\n"
-        % (2 if CONTROL else 1)
-    ),
-    n=1,
-)
-rs = []
-for i in range(5):
-    c.sleep("a")
-    rs.append(c.get("a", "/work"))
-verdict(
-    pct([r.t for r in rs], 0.5) > 0.5,
-    f"expected wakes within 500 ms; came {[(r.st, r.wake, round(r.t, 2)) for r in rs]}",
-)
+c, boot = start(py_app(CODE), "--memory", "750M", n=1)
+c.sleep("a")
+if booted(c, "a", boot):
+    unsure("the app booted")
+loaded = ok(c.get("a", "/loaded_mib"))
+verdict(loaded > SIZE_MIB / 2, f"expected a wake to load little of the {SIZE_MIB} MiB; it loaded {loaded}")
