@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -79,6 +81,33 @@ func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, chosen())
 	})
+}
+
+func TestAnEarlierAppOfANameDoesNotStandInForADamagedOne(t *testing.T) {
+	for _, ids := range [][]app.ID{{"shop.a", "shop.b"}, {"shop.b", "shop.a"}} {
+		for _, damaged := range ids {
+			dir := t.TempDir()
+			store, err := bucket.Open(dir, "key")
+			require.NoError(t, err)
+			l := Lineage{store, "own"}
+			for i, id := range ids {
+				name, made := l.pathOf(id, place{Point: 1, First: 1})+linkSuffix, time.Unix(int64(i+1), 0)
+				require.NoError(t, l.save(t.Context(), name, link{At: ledger.Points{{ID: 1, UnixMS: made.UnixMilli()}}}))
+				if id == damaged {
+					require.NoError(t, os.Truncate(filepath.Join(dir, name), 1))
+				}
+				require.NoError(t, os.Chtimes(filepath.Join(dir, name), made, made))
+			}
+			chosen, err := l.Choose(t.Context(), Roster{UnixMS: 9000}, "shop")
+			require.NoError(t, err)
+			require.Equal(t, ids[1:], chosen, "both were destroyed, and %s is damaged", damaged)
+			if damaged == ids[1] {
+				chosen, err = l.Choose(t.Context(), Roster{UnixMS: 1500, Apps: map[app.ID]bool{ids[0]: true}}, "")
+				require.NoError(t, err)
+				require.Equal(t, ids[:1], chosen, "a copy of the archive has later dates, so they cannot overrule the roster")
+			}
+		}
+	}
 }
 
 func TestANodeLeavesALineageThatTheClusterHasLost(t *testing.T) {

@@ -40,17 +40,33 @@ func (l Lineage) Choose(ctx context.Context, roster Roster, name string) ([]app.
 		if roster.Apps[id] || name != "" && name != id.Name() {
 			continue
 		}
-		newest, err := l.newest(ctx, id)
-		if _, taken := chosen[id.Name()]; errors.Is(err, bucket.ErrDamaged) && !taken {
-			chosen[id.Name()] = id // so that it fails by name, and alone
-		} else if err != nil && !errors.Is(err, errNothing) && !errors.Is(err, bucket.ErrDamaged) {
+		at, damaged, err := l.lastSeen(ctx, id)
+		if err != nil {
 			return nil, err
 		}
-		if at := newest.point().UnixMS; at > asOf[id.Name()] && (name != "" || at > roster.UnixMS) {
+		counts := name != "" || at > roster.UnixMS
+		if damaged { // it fails by name, and alone
+			counts = !roster.Apps[chosen[id.Name()]]
+		}
+		if counts && at > asOf[id.Name()] {
 			chosen[id.Name()], asOf[id.Name()] = id, at
 		}
 	}
 	return slices.Sorted(maps.Values(chosen)), nil
+}
+
+// lastSeen returns the time of a stack's newest point, or 0. For a damaged link it is when the store got that.
+func (l Lineage) lastSeen(ctx context.Context, id app.ID) (unixMS int64, damaged bool, _ error) {
+	objects, err := l.objectsOf(ctx, id)
+	at := slices.IndexFunc(objects, object.isLink)
+	if err != nil || at < 0 {
+		return 0, false, err
+	}
+	newest, err := l.readLink(ctx, id, objects[at].place)
+	if errors.Is(err, bucket.ErrDamaged) {
+		return max(objects[at].Written.UnixMilli(), 1), true, nil
+	}
+	return newest.point().UnixMS, false, err
 }
 
 func (l Lineage) newest(ctx context.Context, id app.ID) (link, error) {
