@@ -1,4 +1,4 @@
-export PATH := $(CURDIR)/bin/go/bin:$(PATH)
+export PATH := $(CURDIR)/bin/go/bin:$(PATH):$(CURDIR)/bin/seaweedfs/bin
 LINT_VERSION := v2.15.0
 # Test packages run whole clusters on one disk, and some hold them to the promised deadlines.
 AT_ONCE := $(shell echo $$(( $$(nproc) / 16 + 1 )))
@@ -40,8 +40,10 @@ test-quick: setup
 slowest:
 	@cat bin/tests-units.json bin/tests-clusters.json | $(GOTESTSUM) tool slowest --num 40
 
+# The archive's S3 server is SeaweedFS, which Debian lacks. Have it on the PATH, or micromamba to fetch it.
 test-long:
 	@scripts/setup scripts/packages-long.txt
+	command -v weed || micromamba create -q -y -p $(CURDIR)/bin/seaweedfs -c conda-forge seaweedfs=4.18
 	$(SCOPE) go test -count=1 -p $(AT_ONCE) -tags long -timeout 120m ./...
 
 # A count of runs, since Go 1.26 can report the end of a time limit as a failure.

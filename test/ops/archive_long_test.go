@@ -22,9 +22,6 @@ import (
 
 // startS3 runs SeaweedFS on loopback, and returns what nodes need to archive there.
 func startS3(t *testing.T) harness.Options {
-	if _, err := exec.LookPath("weed"); err != nil {
-		t.Skip("SeaweedFS is not on the PATH: conda-forge has it")
-	}
 	const firstPort = 30100 // above those that nodes pick
 	dir := harness.Folder(t, map[string]string{
 		"s3.json": `{"identities": [{"name": "test", "credentials": [{"accessKey": "id", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`,
@@ -35,7 +32,7 @@ func startS3(t *testing.T) harness.Options {
 	}
 	server := exec.CommandContext(t.Context(), "weed", append(args, "-dir="+dir, "-s3.config="+filepath.Join(dir, "s3.json"))...)
 	server.Dir = dir
-	require.NoError(t, server.Start())
+	require.NoError(t, server.Start(), "`make test-long` installs SeaweedFS")
 	t.Cleanup(func() { _ = server.Wait() })
 	address := fmt.Sprint("127.0.0.1:", firstPort)
 	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("id", "secret", "")})
