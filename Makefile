@@ -40,8 +40,8 @@ test-quick: setup
 slowest:
 	@cat bin/tests-units.json bin/tests-clusters.json | $(GOTESTSUM) tool slowest --num 40
 
-# The archive's S3 server is SeaweedFS, which Debian lacks. Have it on the PATH, or micromamba to fetch it.
 test-long:
+	@command -v micromamba >/dev/null || { echo "Install micromamba first: these tests take SeaweedFS, Gitea and the current Node from conda-forge." >&2; exit 1; }
 	@scripts/setup scripts/packages-long.txt
 	command -v weed || micromamba create -q -y -p $(CURDIR)/bin/seaweedfs -c conda-forge seaweedfs=4.18
 	$(SCOPE) go test -count=1 -p $(AT_ONCE) -tags long -timeout 120m ./...

@@ -17,24 +17,27 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
 
 // startS3 runs SeaweedFS on loopback, and returns what nodes need to archive there.
 func startS3(t *testing.T) harness.Options {
-	const firstPort = 30100 // above those that nodes pick
+	listeners := strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc")
+	addrs, err := dev.FreeAddrs(len(listeners))
+	require.NoError(t, err)
 	dir := harness.Folder(t, map[string]string{
 		"s3.json": `{"identities": [{"name": "test", "credentials": [{"accessKey": "id", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`,
 	})
 	args := strings.Fields("server -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=128 -volume.max=64 -s3 -s3.port.iceberg=0")
-	for i, service := range []string{"s3", "master", "volume", "filer"} {
-		args = append(args, fmt.Sprintf("-%s.port=%d", service, firstPort+2*i), fmt.Sprintf("-%s.port.grpc=%d", service, firstPort+2*i+1))
+	for i, listener := range listeners {
+		args = append(args, "-"+listener+"="+strings.TrimPrefix(addrs[i], "127.0.0.1:"))
 	}
 	server := exec.CommandContext(t.Context(), "weed", append(args, "-dir="+dir, "-s3.config="+filepath.Join(dir, "s3.json"))...)
 	server.Dir = dir
 	require.NoError(t, server.Start(), "`make test-long` installs SeaweedFS")
 	t.Cleanup(func() { _ = server.Wait() })
-	address := fmt.Sprint("127.0.0.1:", firstPort)
+	address := addrs[0]
 	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("id", "secret", "")})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return s3.MakeBucket(t.Context(), "archive", minio.MakeBucketOptions{}) == nil }, harness.Patience, time.Second)
