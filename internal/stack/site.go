@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/stack/ledger"
 )
 
 // Site returns the current release if it is a static site, which any replica serves without a claim. Only a yes is confirmed by a quorum.
@@ -23,7 +25,12 @@ func (m *Manager) Site(ctx context.Context, ask Ask) (_ app.Release, isSite bool
 }
 
 func (m *Manager) seemsSite(id app.ID) bool {
-	hint, _ := m.Peek(id)
+	var hint ledger.Hint
+	if m.Active(id) { // each request asks, and Peek would queue for the log's lock, under which the gate's messages are written
+		hint, _ = m.Ledgers.Peek(m.Groups.MachineDir(directory.GroupID(id)))
+	} else {
+		hint, _ = m.Peek(id)
+	}
 	release, _ := hint.Release()
 	return release.Static != ""
 }
