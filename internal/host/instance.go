@@ -174,28 +174,42 @@ func (in *Instance) appendStatuses(statuses []PartStatus) []PartStatus {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, name := range app.Parts {
-		p := in.parts[name]
-		status := p.status
-		switch {
-		case p.running != nil && in.thawed != nil:
-			status.State = app.Saving
-		case p.running != nil:
-			status.State = app.Awake
-		case p.start != nil:
-			status.State = app.Waking
-		case p.sealed.Image.IsZero():
-			status.State = app.Stopped
-		default:
-			status.State = app.Asleep
-		}
-		if p.last != nil && p.last.pager != nil {
-			stats := p.last.pager.Stats()
-			status.BytesRead, status.Faults, status.FaultTime = stats.BytesRead, stats.Faults, stats.FaultTime
-			status.AllFaults, status.SlowFaults = stats.Faults+stats.HeldFaults+stats.ZeroFaults, stats.SlowFaults
-		}
-		statuses = append(statuses, status)
+		statuses = append(statuses, in.statusOf(in.parts[name]))
 	}
 	return statuses
+}
+
+// Part is one entry of Parts, without its garbage.
+func (in *Instance) Part(name app.Part) (status PartStatus) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if p := in.parts[name]; p != nil {
+		status = in.statusOf(p)
+	}
+	return status
+}
+
+// statusOf needs mu.
+func (in *Instance) statusOf(p *part) PartStatus {
+	status := p.status
+	switch {
+	case p.running != nil && in.thawed != nil:
+		status.State = app.Saving
+	case p.running != nil:
+		status.State = app.Awake
+	case p.start != nil:
+		status.State = app.Waking
+	case p.sealed.Image.IsZero():
+		status.State = app.Stopped
+	default:
+		status.State = app.Asleep
+	}
+	if p.last != nil && p.last.pager != nil {
+		stats := p.last.pager.Stats()
+		status.BytesRead, status.Faults, status.FaultTime = stats.BytesRead, stats.Faults, stats.FaultTime
+		status.AllFaults, status.SlowFaults = stats.Faults+stats.HeldFaults+stats.ZeroFaults, stats.SlowFaults
+	}
+	return status
 }
 
 // Kill ends every process of the stack and returns when they are gone. A process

@@ -95,7 +95,7 @@ func (m *Manager) runs(ask Ask) bool {
 	admits := s.resident.life.Admits(ask.Route)
 	s.resident.mu.Unlock()
 	instance := s.Running()
-	return admits && instance != nil && instance.Parts()[ask.Wake].State == app.Awake
+	return admits && instance != nil && instance.Part(ask.Wake).State == app.Awake
 }
 
 // awaitReadable fails if the disk hangs on the state of a sleeping stack. This node would

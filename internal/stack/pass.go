@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -137,6 +138,10 @@ func (p *Pass) InTouch() context.Context { return p.session.Tenure().InTouch() }
 // Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
 // are empty if the stack had answered before, and no part came up since the pass was asked for. It also returns when the part came up.
 func (p *Pass) Wake() (origin, timing string, cameUp time.Time) {
+	waitedFor := func(name app.Part) bool { return !p.instance.Part(name).Ready.Before(p.asked) }
+	if !p.first && !slices.ContainsFunc(app.Parts, waitedFor) {
+		return "", "", p.instance.Part(p.part).Ready
+	}
 	wake := p.session.trace(p.instance)
 	if origin, timing = wake.headers(p.asked); origin != "" || p.first {
 		timing = wake.paging(timing)

@@ -69,12 +69,17 @@ func (w *sessionWakes) waited(trace Wake, part app.Part, cause string, since, no
 	return wake.Wake, true
 }
 
+func (w *sessionWakes) isOpen(part app.Part) bool {
+	wake := w.byPart[part]
+	return wake != nil && !wake.over
+}
+
 // end completes the part's wake, if it has one, for a caller who had asked at asked.
 func (w *sessionWakes) end(trace func() Wake, part app.Part, asked, now time.Time, failure string) (Wake, bool) {
-	wake := w.byPart[part]
-	if wake == nil || wake.over {
+	if !w.isOpen(part) {
 		return Wake{}, false
 	}
+	wake := w.byPart[part]
 	wake.Parts, wake.over = trace().Parts, true
 	if ready := wake.Parts[part].Ready; !ready.IsZero() && asked.Sub(ready) > lull {
 		now, failure = ready, callerLeft
@@ -93,6 +98,9 @@ func (p *Pass) ensure(ctx context.Context) error {
 	}
 	s.wakes.mu.Lock()
 	defer s.wakes.mu.Unlock()
+	if !s.wakes.isOpen(p.part) && p.instance.Part(p.part).Asked.Before(since) {
+		return err
+	}
 	if wake, ok := s.wakes.waited(s.trace(p.instance), p.part, p.cause, since, time.Now(), failure); ok {
 		s.manager.recordWake(wake)
 	}

@@ -266,6 +266,8 @@ func (i *instance) Blockages() []sandbox.Blockage {
 
 func (*instance) LeaveNoWebImage(context.Context) error { return nil }
 
+func (i *instance) Part(name app.Part) host.PartStatus { return i.Parts()[name] }
+
 func (i *instance) Parts() map[app.Part]host.PartStatus {
 	i.mu.Lock()
 	defer i.mu.Unlock()

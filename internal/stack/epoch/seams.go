@@ -19,6 +19,7 @@ type Instance interface {
 	Ensure(context.Context, app.Part) error
 	Dial(context.Context, app.Part) (net.Conn, error)
 	Parts() map[app.Part]host.PartStatus
+	Part(app.Part) host.PartStatus
 	Attend(path string) (done func())
 	EndSurvey()
 	Busy(context.Context) string
