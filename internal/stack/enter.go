@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"tidewell/internal/variant"
 	"time"
 
 	"tidewell/internal/app"
@@ -95,6 +96,9 @@ func (m *Manager) runs(ask Ask) bool {
 	admits := s.resident.life.Admits(ask.Route)
 	s.resident.mu.Unlock()
 	instance := s.Running()
+	if !variant.Parts {
+		return admits && instance != nil && instance.Parts()[ask.Wake].State == app.Awake
+	}
 	return admits && instance != nil && instance.Part(ask.Wake).State == app.Awake
 }
 

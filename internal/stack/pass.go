@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"tidewell/internal/variant"
 	"time"
 
 	"tidewell/internal/app"
@@ -139,7 +140,7 @@ func (p *Pass) InTouch() context.Context { return p.session.Tenure().InTouch() }
 // are empty if the stack had answered before, and no part came up since the pass was asked for. It also returns when the part came up.
 func (p *Pass) Wake() (origin, timing string, cameUp time.Time) {
 	waitedFor := func(name app.Part) bool { return !p.instance.Part(name).Ready.Before(p.asked) }
-	if !p.first && !slices.ContainsFunc(app.Parts, waitedFor) {
+	if variant.Parts && !p.first && !slices.ContainsFunc(app.Parts, waitedFor) {
 		return "", "", p.instance.Part(p.part).Ready
 	}
 	wake := p.session.trace(p.instance)

@@ -2,6 +2,7 @@ package stack
 
 import (
 	"context"
+	"tidewell/internal/variant"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
@@ -26,7 +27,7 @@ func (m *Manager) Site(ctx context.Context, ask Ask) (_ app.Release, isSite bool
 
 func (m *Manager) seemsSite(id app.ID) bool {
 	var hint ledger.Hint
-	if m.Active(id) { // each request asks, and Peek would queue for the log's lock, under which the gate's messages are written
+	if variant.Site && m.Active(id) { // each request asks, and Peek would queue for the log's lock, under which the gate's messages are written
 		hint, _ = m.Ledgers.Peek(m.Groups.MachineDir(directory.GroupID(id)))
 	} else {
 		hint, _ = m.Peek(id)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"tidewell/internal/variant"
 	"time"
 
 	"tidewell/internal/app"
@@ -98,7 +99,7 @@ func (p *Pass) ensure(ctx context.Context) error {
 	}
 	s.wakes.mu.Lock()
 	defer s.wakes.mu.Unlock()
-	if !s.wakes.isOpen(p.part) && p.instance.Part(p.part).Asked.Before(since) {
+	if variant.Parts && !s.wakes.isOpen(p.part) && p.instance.Part(p.part).Asked.Before(since) {
 		return err
 	}
 	if wake, ok := s.wakes.waited(s.trace(p.instance), p.part, p.cause, since, time.Now(), failure); ok {

@@ -40,6 +40,8 @@ type conn struct {
 	attached chan struct{} // closed once the handshake is done
 	arriving assembly      // used by the reader alone
 
+	shortestTrip atomic.Int64 // the kernel's figure, kept until the next tick
+
 	mu        sync.Mutex
 	tls       *tls.Conn // nil while dialling
 	sock      *socket
@@ -226,6 +228,7 @@ func (c *conn) tick() {
 	if c.ctx.Err() != nil {
 		return
 	}
+	c.shortestTrip.Store(0)
 	reads := c.reads.Load()
 	heard := reads != c.readsAtTick
 	if heard {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"tidewell/internal/variant"
 	"time"
 
 	"tidewell/internal/duplex"
@@ -97,5 +98,10 @@ func (t *Transport) RoundTrip(to ID) time.Duration {
 	if c == nil || !wait.Closed(c.attached) {
 		return 0
 	}
-	return duplex.ShortestRoundTrip(c.sock.Conn)
+	shortest := time.Duration(c.shortestTrip.Load())
+	if shortest == 0 || !variant.RTT {
+		shortest = duplex.ShortestRoundTrip(c.sock.Conn)
+		c.shortestTrip.Store(int64(shortest))
+	}
+	return shortest
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"tidewell/internal/variant"
 	"time"
 
 	"tidewell/internal/app"
@@ -158,7 +159,7 @@ func (p *Proxy) offer(hold context.Context, x *exchange, only app.ID, askFirst b
 // a round trip in which the node can die unseen, so an answer that is no older than that does in its place.
 func (p *Proxy) trustedHome(hold context.Context, name string) *route.Home {
 	home, peers := p.opts.Router.Trusted(name), p.opts.Peers
-	if home != nil && (home.Node == peers.Self() || home.Silent() < peers.RoundTrip(home.Node) || p.opts.Router.IsAlive(hold, home)) {
+	if home != nil && (home.Node == peers.Self() || variant.NoPing && home.Silent() < 2*time.Millisecond || home.Silent() < peers.RoundTrip(home.Node) || p.opts.Router.IsAlive(hold, home)) {
 		return home
 	}
 	return nil

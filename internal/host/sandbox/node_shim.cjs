@@ -57,4 +57,4 @@ function putOffIdleCollection() {
 keepTimeOfDay();
 const isPlainNode = !["bun", "deno", "electron"].some((name) => name in process.versions);
 const hasOwnMarking = process.execArgv.some((flag) => /marking|single.generation/.test(flag));
-if (isPlainNode && !hasOwnMarking && require("worker_threads").isMainThread) putOffIdleCollection();
+if (!/noshim/.test(process.env.VARIANT) && isPlainNode && !hasOwnMarking && require("worker_threads").isMainThread) putOffIdleCollection();

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"tidewell/internal/variant"
 
 	"tidewell/internal/wait"
 )
@@ -27,7 +28,7 @@ type sharedConfirm struct {
 func (t *Tenure) passGate(ctx context.Context) error {
 	g := &t.gate
 	g.mu.Lock()
-	if g.open < maxOpenConfirms {
+	if g.open < maxOpenConfirms && (!variant.OneRound || g.open == 0) {
 		g.open++
 		g.mu.Unlock()
 		err := t.confirm(ctx)
