@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -61,6 +62,9 @@ func (r *run) awake(ctx context.Context) (err error) {
 		return err
 	}
 	for _, c := range r.contests() {
+		if !regexp.MustCompile(os.Getenv("CONTESTS")).MatchString(c.name) {
+			continue
+		}
 		if err := r.hold(ctx, c, ours, theirs); err != nil {
 			return err
 		}
