@@ -68,6 +68,9 @@ func Run(ctx context.Context, config Config) error {
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	slog.SetDefault(n.logger)
+	// The doors open first, since the checks start programs and wait for the disk.
+	doors, listenErr := n.listen()
+	defer func() { doors.close() }()
 	allowBlockingThreads()
 	loosenTimers()
 	go tendHeap(running, &n.woke)
@@ -88,11 +91,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	doors, err := n.listen()
-	if err != nil {
-		return err
+	if listenErr != nil { // the checks found no better reason, and the last run's children may have let the ports go
+		if doors, err = n.listen(); err != nil {
+			return err
+		}
 	}
-	defer doors.close()
 
 	if n.host, err = host.New(n.hostOptions()); err != nil {
 		return err
