@@ -52,7 +52,7 @@ func figures(r *run) []string {
 		for _, calls := range r.byStack {
 			for _, c := range wakes(calls, kind) {
 				if !r.entranceFailed(c) {
-					took = append(took, c.Took())
+					took = append(took, c.Waited())
 				}
 			}
 		}

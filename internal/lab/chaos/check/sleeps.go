@@ -84,7 +84,7 @@ func checkWakeTime(r *run, v *Verdict) {
 			if r.disturbed(c.Span) {
 				continue
 			}
-			if took = append(took, c.Took()); c.Took() > limit {
+			if took = append(took, c.Waited()); c.Waited() > limit {
 				late = append(late, c)
 			}
 		}

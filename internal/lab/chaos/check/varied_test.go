@@ -53,6 +53,13 @@ func (s *script) callDuringSlowStart() *history.Call {
 	return s.send(witness.Read)
 }
 
+// wakeBySlowRequest asks the app to take 3 s, and waits that much longer.
+func (s *script) wakeBySlowRequest(longer time.Duration) {
+	c := s.call(witness.CacheRead)
+	c.Wake, c.Lasts = "image", 3*time.Second
+	c.End = s.pass(c.Lasts + longer).End
+}
+
 func (s *script) holdImage(d time.Duration) {
 	s.Looks = append(s.Looks, &history.Look{At: s.now.Add(d), Held: []history.Held{{Since: s.now}}})
 }
@@ -119,6 +126,8 @@ func TestEachViolationOfAVariedLoadIsReported(t *testing.T) {
 		}, check.Takeover},
 		"a request that ended with a pause":  {func(s *script) { s.silenceAfterPause(time.Second) }, ""},
 		"a request that a resumed node left": {func(s *script) { s.silenceAfterPause(33 * time.Second) }, check.Ends},
+		"a quick wake by a slow request":     {func(s *script) { s.wakeBySlowRequest(100 * time.Millisecond) }, ""},
+		"a late wake by a slow request":      {func(s *script) { s.wakeBySlowRequest(600 * time.Millisecond) }, check.WakeTime},
 		"an image that is being copied":      {func(s *script) { s.holdImage(time.Second) }, ""},
 		"an image that stays open":           {func(s *script) { s.holdImage(time.Minute) }, check.LetGo},
 	} {
