@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/local"
+	"tidewell/internal/lab/chaos/witness"
 	"tidewell/internal/user/client"
 )
 
@@ -40,6 +41,11 @@ func (v *chaosRun) Run(ctx context.Context) error {
 		return err
 	}
 	if !local.Isolated() {
+		if v.Load.App == "" { // its modules cannot be fetched from inside
+			if err := witness.Build(ctx, os.DevNull); err != nil {
+				return err
+			}
+		}
 		return runIsolated(ctx)
 	}
 	if err := os.MkdirAll(v.Cluster.Dir, 0o755); err != nil {
