@@ -45,7 +45,7 @@ With its owner paused, the first request took 1.9 s and the next 5 ms. No `Last-
 
 Three nodes on one machine that other work had overloaded. Packages came from the npm and Go registries, and from local indexes made of conda-forge's Python packages and Debian's gems.
 
-| Repository | As cloned | Answered, also from its image |
+| Repository | As cloned (commits are that repository's) | Answered, also from its image |
 |---|---|---|
 | heroku/node-js-getting-started (Node 24, npm 12) | Yes | Yes |
 | nextjs/deploy-render (pnpm) | Yes | Yes |

@@ -12,6 +12,6 @@ Found by the engine's fixer, a model, when the twin test failed once on a busy m
 **Fix.** A thread whose RAX is its call's number, and whose next instruction is a system call, is left as it is. That could only harm a call which has moved exactly that many bytes and is followed at once by another
 `syscall` instruction. Nothing else in a freeze reads a positive RAX as a result.
 
-**Test.** `TestFreezesInQuickSuccessionLoseNoByteOfAWrite`. Without the fix it failed 6 runs of 10 on two processors, and 2 of 20 on 32.
+**Test.** `TestFreezesInQuickSuccessionLoseNoByteOfAWrite`. Without the fix it failed 6 runs of 10 on two processors, and 2 of 20 on 32. It is now the `write` case of `TestNoThreadIsStoppedInsideATransfer`.
 
 That test went with the finisher. `TestNoThreadIsStoppedInsideATransfer` stands in, [with as many tries](../../runs/replaced-tests.md).

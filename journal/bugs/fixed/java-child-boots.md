@@ -10,6 +10,6 @@ Found by a tester of the engine's fixes, a model. It came with [a fix](../fixed/
 
 **Fix.** Its processes now [keep their start times](../fixed/child-start-time.md), so the refusal is gone.
 
-**Test.** `TestProcessesKeepTheirStartTimesForJavaAndPsutil`. The finds were `java_child_boots` and `java_cannot_stop_child`, and both now pass with a wake from the image.
+**Test.** `TestStartTimesThatWereReadAreKept`. The finds were `java_child_boots` and `java_cannot_stop_child`, and both now pass with a wake from the image.
 
 The test for Java and psutil is now `TestStartTimesThatWereReadAreKept`.

@@ -12,6 +12,6 @@ Status: fixed. Rank C8.
 
 **Not chosen.** To send the header always would change the links that jobs build on a cluster with no HTTPS.
 
-**Test.** `TestACallComesAgainOnlyToAnAppThatInsistsOnHTTPS`.
+**Test.** `TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer`.
 
 The test of the second try is now `TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer`.
