@@ -174,21 +174,21 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [cramped-learner-spins](bugs/open/cramped-learner-spins.md) | C | A new replica that lacks room is tried every second for ever. | open |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
-| [damage-looks-like-wrong-key](bugs/open/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore | open |
+| [damage-looks-like-wrong-key](bugs/open/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore. | open |
 | [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |
 | [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
-| [hung-upload-holds-on](bugs/open/hung-upload-holds-on.md) | C | An upload to the archive that hangs is given up only after 6 hours | open |
+| [hung-upload-holds-on](bugs/open/hung-upload-holds-on.md) | C | An upload to the archive that hangs is given up only after 6 hours. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
-| [killed-upload-leaves-litter](bugs/open/killed-upload-leaves-litter.md) | C | A node that is killed in an upload leaves the unfinished object in the archive | open |
+| [killed-upload-leaves-litter](bugs/open/killed-upload-leaves-litter.md) | C | A node that is killed in an upload leaves the unfinished object in the archive. | open |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | open |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [old-releases-uncounted](bugs/open/old-releases-uncounted.md) | C | The files of old releases that only points keep count against no room | open |
+| [old-releases-uncounted](bugs/open/old-releases-uncounted.md) | C | The files of old releases that only points keep count against no room. | open |
 | [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
 | [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
 | [short-disk-drops-young-marks](bugs/open/short-disk-drops-young-marks.md) | C | A history that makes its own disk short loses more points than it must. | open |

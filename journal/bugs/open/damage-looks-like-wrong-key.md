@@ -1,4 +1,4 @@
-# Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore
+# Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore.
 
 Status: open. Rank C.
 
@@ -8,4 +8,4 @@ Status: open. Rank C.
 
 **Cause.** age keeps its salt and its wrapped key there, and cannot tell their damage from another passphrase. Whether the key opens the lineage's other objects would tell.
 
-**Test.** None.
+**Test.** `TestADamagedSaltStillLooksLikeAWrongKey` in `internal/store/bucket`, with the tag `long`, passes only while the wrong error comes. It runs no restore.

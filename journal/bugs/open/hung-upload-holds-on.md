@@ -1,4 +1,4 @@
-# An upload to the archive that hangs is given up only after 6 hours
+# An upload to the archive that hangs is given up only after 6 hours.
 
 Status: open. Rank C.
 
@@ -9,4 +9,4 @@ By reading, a write of the roster that hangs is given up after 10 minutes, and o
 
 **Cause.** `uploadTimeout` in `stack/archive/upload.go` limits a whole upload, so it must allow for the largest. Nothing limits the time without progress.
 
-**Test.** None.
+**Test.** `TestAnUploadWithoutProgressStillLastsAsLongAsItMay` in `internal/store/bucket`, with the tag `long`, passes only while a write has no limit of its own.

@@ -1,4 +1,4 @@
-# A node that is killed in an upload leaves the unfinished object in the archive
+# A node that is killed in an upload leaves the unfinished object in the archive.
 
 Status: open. Rank C.
 
@@ -8,4 +8,4 @@ Status: open. Rank C.
 
 **Cause.** Only the uploader cleans up after a failure, and listings leave such objects out.
 
-**Test.** None.
+**Test.** `backups/killed_upload_stays.py` in `test/known`, expected to fail. It uses a folder, not S3.

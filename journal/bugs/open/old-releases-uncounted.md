@@ -1,4 +1,4 @@
-# The files of old releases that only points keep count against no room
+# The files of old releases that only points keep count against no room.
 
 Status: open. Rank C.
 
@@ -9,4 +9,4 @@ Its points, and these releases with them, all go once a disk is nearly full.
 
 **Cause.** `bundlesOf` in `front/api/upload.go` reads `Releases`. With `AllReleases` history could make a deploy fail, so these bytes belong in the history's room.
 
-**Test.** None.
+**Test.** None. Every release's files stay for an hour anyway, so a script would have to outlast that.
