@@ -133,6 +133,9 @@ func TestPointsAndRewindsHoldUnderFaults(t *testing.T) {
 // measured runs, because tests share their machine.
 var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.StartTime}
 
+// turns bounds the clusters that are judged at once. Each writes over 100 MB/s, and a disk that is behind its load is a fault that no record shows.
+var turns = make(chan struct{}, 2)
+
 // requirePromises injects each kind of fault at least once, and goes on until the tested promises have had cases.
 func requirePromises(t *testing.T, flags, kinds string, tested ...string) {
 	t.Helper()
@@ -142,6 +145,8 @@ func requirePromises(t *testing.T, flags, kinds string, tested ...string) {
 // requirePromisesWith takes variables that only a build with the faults tag knows.
 func requirePromisesWith(t *testing.T, env []string, flags, kinds string, tested ...string) {
 	t.Helper()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
 	r := newRun(t, harness.Binary(t, env != nil), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --duration 1h --faults "+kinds+" "+flags)
 	r.Env = append(os.Environ(), env...)
 	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")), tested)
