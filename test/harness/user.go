@@ -51,7 +51,7 @@ func (c *Cluster) Command(args ...string) *exec.Cmd {
 	c.t.Helper()
 	cmd := exec.CommandContext(c.Context(), c.Binary, args...)
 	cmd.Env = append(os.Environ(), "TIDEWELL_API="+c.Live().API, "TIDEWELL_TOKEN="+c.Token)
-	cmd.WaitDelay = time.Second
+	cmd.WaitDelay = Patience
 	return cmd
 }
 
