@@ -157,7 +157,14 @@ func (s *testStack) spoil(part app.Part) {
 	scratch, err := s.running()[part].cell.OpenDir("/tmp")
 	require.NoError(s.t, err)
 	defer scratch.Close()
-	require.NoError(s.t, scratch.WriteFile("big", bytes.Repeat([]byte{1}, 130<<20), 0o600))
+	file, err := scratch.OpenFile("big", os.O_WRONLY|os.O_CREATE, 0o600)
+	require.NoError(s.t, err)
+	defer file.Close()
+	mebibyte := bytes.Repeat([]byte{1}, 1<<20)
+	for range 130 {
+		_, err := file.Write(mebibyte)
+		require.NoError(s.t, err)
+	}
 	require.NoError(s.t, scratch.Chown("big", s.spec.ID.UID(), s.spec.ID.UID()))
 }
 

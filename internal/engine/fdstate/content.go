@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,11 +44,13 @@ func (b *budget) spend(bytes int) error {
 
 var zeroPage [pageBytes]byte
 
+func isZeros(page []byte) bool { return bytes.Equal(page, zeroPage[:len(page)]) }
+
 // add copies in the bytes at offset. Offsets must ascend.
 func (c *content) add(offset int64, data []byte, b *budget) error {
 	for len(data) > 0 {
 		page := data[:min(len(data), pageBytes)]
-		if !bytes.Equal(page, zeroPage[:len(page)]) {
+		if !isZeros(page) {
 			if err := b.spend(len(page)); err != nil {
 				return err
 			}
@@ -73,29 +76,50 @@ func (c *content) canExtend(offset int64) bool {
 // readContent reads a whole file, skipping its holes. It moves fd's offset.
 func readContent(fd int, sizeBytes int64, b *budget) (content, error) {
 	c := content{SizeBytes: sizeBytes}
+	if trial := *b; sizeBytes > int64(trial) { // a refusal is to cost the node no memory
+		if err := scanFile(fd, sizeBytes, func(_ int64, data []byte) error { return trial.spend(storedBytes(data)) }); err != nil {
+			return c, err
+		}
+	}
+	err := scanFile(fd, sizeBytes, func(offset int64, data []byte) error { return c.add(offset, data, b) })
+	return c, err
+}
+
+// storedBytes is how much of data add would keep.
+func storedBytes(data []byte) (count int) {
+	for page := range slices.Chunk(data, pageBytes) {
+		if !isZeros(page) {
+			count += len(page)
+		}
+	}
+	return count
+}
+
+// scanFile lends visit each piece of a file that is not a hole, in order.
+func scanFile(fd int, sizeBytes int64, visit func(offset int64, data []byte) error) error {
 	buffer := make([]byte, min(sizeBytes, 64<<10))
 	for offset, scanned := int64(0), 0; offset < sizeBytes; scanned += len(buffer) {
 		if scanned > maxScanBytes {
-			return c, unsupported("a temporary or deleted file of more than %d MiB", maxScanBytes>>20)
+			return unsupported("a temporary or deleted file of more than %d MiB", maxScanBytes>>20)
 		}
 		start, err := unix.Seek(fd, offset, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
 			break
 		} else if err != nil {
-			return c, fmt.Errorf("find data: %w", err)
+			return fmt.Errorf("find data: %w", err)
 		}
 		n, err := unix.Pread(fd, buffer, start)
 		if err != nil {
-			return c, fmt.Errorf("read: %w", err)
+			return fmt.Errorf("read: %w", err)
 		} else if n == 0 {
 			break
 		}
-		if err := c.add(start, buffer[:n], b); err != nil {
-			return c, err
+		if err := visit(start, buffer[:n]); err != nil {
+			return err
 		}
 		offset = start + int64(n)
 	}
-	return c, nil
+	return nil
 }
 
 // fill writes content into the empty file fd.
