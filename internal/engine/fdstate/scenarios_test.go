@@ -123,9 +123,9 @@ func TestTimersCountALongSleep(t *testing.T) {
 	for _, name := range []string{"test_timers_on_clocks_that_count_the_sleep", "test_ticks_of_the_boot_clock"} {
 		p := start(t, name)
 		p.Sleep()
-		time.Sleep(2 * time.Second) // twice what the scenario lets a timer be off
+		time.Sleep(2 * time.Second) // the passing of time is what is tested
 		p.Wake()
-		finish(t, p)
+		require.Equal(t, "passed", p.Ask("2"))
 	}
 }
 

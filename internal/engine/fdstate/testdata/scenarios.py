@@ -24,16 +24,19 @@ from collections.abc import Callable, Iterator
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.shmat.restype = ctypes.c_void_p
-IPC_CREAT, IPC_RMID, IPC_NOWAIT, GETVAL, SETVAL = 0o1000, 0, 0o4000, 12, 16
+IPC_CREAT, IPC_RMID, IPC_STAT, IPC_NOWAIT, GETVAL, SETVAL = 0o1000, 0, 2, 0o4000, 12, 16
 IN_CREATE, IN_MODIFY = 0x100, 0x2
 VOLUME = sys.argv[2]
 
 
-def pause() -> None:
-    before = descriptors()
+def pause() -> float:
+    """Returns the seconds by which a timer may now be late: those of the pause, less any that the test says it spent asleep."""
+    before, began = descriptors(), time.time()
     print("paused", flush=True)
-    os.read(0, 1)
+    asleep = float(os.read(0, 9).strip() or 0)
+    lateness = time.time() - began - asleep
     same(descriptors(), before)
+    return lateness
 
 
 def descriptors() -> dict[int, tuple[int, int]]:
@@ -253,10 +256,12 @@ def test_temporary_file_gets_its_name_later() -> None:
 def test_timers_on_clocks_that_count_the_sleep() -> None:
     hour, absolute, setting = 3600, 1, ctypes.create_string_buffer(32)
 
-    def due(clock: int) -> float:
+    def check(clock: int, read: Callable[..., int], timer: object) -> None:
         before = time.clock_gettime(clock)
+        c(read(timer, setting))
         _, _, seconds, nanos = struct.unpack("4q", setting.raw)
-        return before + seconds + nanos / 1e9
+        least, most = (now + seconds + nanos / 1e9 - deadlines[clock] for now in (before, time.clock_gettime(clock)))
+        assert least < lateness and most > -min(lateness, 1), (clock, least, most, lateness)
 
     timers, deadlines = {}, {clock: int(time.clock_gettime(clock)) + hour for clock in (time.CLOCK_REALTIME, time.CLOCK_BOOTTIME)}
     for clock, deadline in deadlines.items():
@@ -265,12 +270,10 @@ def test_timers_on_clocks_that_count_the_sleep() -> None:
         c(libc.timer_settime(timers[clock], absolute, struct.pack("4q", 0, 0, deadline, 0), None))
     fd = c(libc.timerfd_create(time.CLOCK_BOOTTIME, 0))
     c(libc.timerfd_settime(fd, absolute, struct.pack("4q", 0, 0, deadlines[time.CLOCK_BOOTTIME], 0), None))
-    pause()
-    for clock, deadline in deadlines.items():
-        c(libc.timer_gettime(timers[clock], setting))
-        assert abs(due(clock) - deadline) < 1, (clock, due(clock) - deadline)
-    c(libc.timerfd_gettime(fd, setting))
-    assert abs(due(time.CLOCK_BOOTTIME) - deadlines[time.CLOCK_BOOTTIME]) < 1
+    lateness = pause()
+    for clock, timer in timers.items():
+        check(clock, libc.timer_gettime, timer)
+    check(time.CLOCK_BOOTTIME, libc.timerfd_gettime, fd)
 
 
 def test_nameless_files_stay_on_their_volume() -> None:
@@ -441,6 +444,9 @@ def test_system_v() -> None:
     same((libc.msgrcv(queue, message, 50, 3, IPC_NOWAIT), message.raw[8:13]), (5, b"three"))
     same((libc.msgrcv(queue, message, 50, 0, IPC_NOWAIT), message.raw[8:12]), (4, b"five"))
     c(libc.shmdt(ctypes.c_void_p(address)))
+    # Whoever was looking at the child's memory as it exited keeps its attachment until that call returns.
+    while libc.shmctl(doomed, IPC_STAT, ctypes.create_string_buffer(128)) == 0:
+        time.sleep(0.001)
     fails(errno.EINVAL, lambda: c(libc.shmctl(doomed, IPC_RMID, None)))
 
 
@@ -614,11 +620,12 @@ def test_readiness_signals_name_their_descriptor() -> None:
 
 
 def test_ticks_of_the_boot_clock() -> None:
-    fd, period, began = c(libc.timerfd_create(time.CLOCK_BOOTTIME, 0)), 0.05, time.clock_gettime(time.CLOCK_BOOTTIME)
+    fd, period = c(libc.timerfd_create(time.CLOCK_BOOTTIME, 0)), 0.05
     c(libc.timerfd_settime(fd, 0, struct.pack("4q", 0, int(period * 1e9), 0, int(period * 1e9)), None))
-    pause()
+    began = time.clock_gettime(time.CLOCK_BOOTTIME)
+    lateness = pause()
     passed = time.clock_gettime(time.CLOCK_BOOTTIME) - began
-    assert struct.unpack("Q", os.read(fd, 8))[0] * period > passed - 1
+    assert struct.unpack("Q", os.read(fd, 8))[0] * period > passed - period - lateness
 
 
 def test_options_of_datagram_sockets() -> None:
