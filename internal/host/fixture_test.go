@@ -29,6 +29,7 @@ import (
 
 	"tidewell/examples"
 	"tidewell/internal/app"
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/host/applog"
 )
 
@@ -171,7 +172,7 @@ func (s *testStack) sleep() Sealed {
 func (s *testStack) context() context.Context {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	s.t.Cleanup(cancel)
-	return ctx
+	return capture.WithFreezeTimeout(ctx, patience)
 }
 
 func (s *testStack) dialer(part app.Part) func(context.Context, string, string) (net.Conn, error) {

@@ -16,6 +16,14 @@ import (
 // freezeTimeout bounds how long part of a tree is stopped while the rest will not stop.
 const freezeTimeout = 2 * time.Second
 
+type timeoutKey struct{}
+
+// WithFreezeTimeout replaces freezeTimeout in the freezes under the returned context. It is for tests,
+// which must tell a freeze that never ends from one that a busy machine has slowed.
+func WithFreezeTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, timeoutKey{}, timeout)
+}
+
 // ErrThawed is returned by a Save whose tree was thawed before it finished.
 var ErrThawed = errors.New("the processes were thawed")
 
@@ -46,7 +54,11 @@ func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen,
 }
 
 func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Usage) (*Frozen, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, freezeTimeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout))
+	timeout, isSet := ctx.Value(timeoutKey{}).(time.Duration)
+	if !isSet {
+		timeout = freezeTimeout
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, timeout))
 	defer cancel()
 	transfersDue := time.Now().Add(transferPatience)
 	var first []int

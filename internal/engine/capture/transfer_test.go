@@ -86,7 +86,7 @@ func TestFreezesCutNoCallOfABusyProgramAndLeaveItsProcessors(t *testing.T) {
 			part := bootReady(t, program, "restless", kind)
 			for stops, tries := 0, 0; stops < 500; tries++ {
 				require.Less(t, tries, 1000)
-				if frozen, err := capture.Freeze(t.Context(), part.Init, nil); !errors.Is(err, capture.ErrInTransfer) {
+				if frozen, err := capture.Freeze(part.Patiently(), part.Init, nil); !errors.Is(err, capture.ErrInTransfer) {
 					require.NoError(t, err)
 					frozen.Thaw()
 					stops++
@@ -115,9 +115,9 @@ threading.Thread(target=repeat, args=(os.read, out, 65536)).start()`,
 			t.Parallel()
 			part := bootReady(t, "/usr/bin/python3", "-uc", "import os, threading, time"+work+"\ninput('ready\\n')")
 			for range 10 {
-				frozen, err := capture.Freeze(t.Context(), part.Init, nil)
+				frozen, err := capture.Freeze(part.Patiently(), part.Init, nil)
 				for tries := 1; errors.Is(err, capture.ErrInTransfer) && tries < 12; tries++ {
-					frozen, err = capture.Freeze(t.Context(), part.Init, nil)
+					frozen, err = capture.Freeze(part.Patiently(), part.Init, nil)
 				}
 				require.NoError(t, err)
 				frozen.Thaw()

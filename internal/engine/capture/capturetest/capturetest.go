@@ -129,6 +129,11 @@ func (p *Part) Ask(line string) string {
 	return p.Line()
 }
 
+// Patiently returns a context in which a freeze has as long as an answer has.
+func (p *Part) Patiently() context.Context {
+	return capture.WithFreezeTimeout(p.t.Context(), answerTimeout)
+}
+
 // Freeze stops the program.
 func (p *Part) Freeze() *capture.Frozen {
 	p.t.Helper()
@@ -136,9 +141,9 @@ func (p *Part) Freeze() *capture.Frozen {
 	if p.Usage == nil {
 		freeze = func(ctx context.Context) (*capture.Frozen, error) { return capture.Freeze(ctx, p.Init, p.Pager) }
 	}
-	frozen, err := freeze(p.t.Context())
+	frozen, err := freeze(p.Patiently())
 	for began := time.Now(); errors.Is(err, capture.ErrInTransfer) && time.Since(began) < answerTimeout; { // as a node does
-		frozen, err = freeze(p.t.Context())
+		frozen, err = freeze(p.Patiently())
 	}
 	require.NoError(p.t, err)
 	return frozen
