@@ -17,6 +17,7 @@ import (
 // A commit index is stored lazily, so a crash can leave the machine ahead of it. Only a follower
 // could show again that those records are committed, and here both need a copy first.
 func TestLeaderWhoseMachineIsAheadOfItsCommitIndexGivesCopies(t *testing.T) {
+	t.Parallel()
 	for _, changePending := range []bool{false, true} {
 		t.Run(fmt.Sprint("changePending=", changePending), func(t *testing.T) {
 			inCluster(t, 4, func(c *cluster) {
@@ -55,6 +56,7 @@ func TestLeaderWhoseMachineIsAheadOfItsCommitIndexGivesCopies(t *testing.T) {
 
 // A replica that gave its log up would need a copy, which there may be nobody to give.
 func TestALogThatCanBeReadIsNotGivenUpForFailedSyncs(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 3)
@@ -78,6 +80,7 @@ func TestALogThatCanBeReadIsNotGivenUpForFailedSyncs(t *testing.T) {
 
 // The members' farewell finds no replica on the node, and they never call again.
 func TestACopyThatEndsAfterItsNodeWasDroppedIsRemoved(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 4, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 3)
@@ -102,6 +105,7 @@ func TestACopyThatEndsAfterItsNodeWasDroppedIsRemoved(t *testing.T) {
 
 // Each attempt takes one of the node's few turns to fetch, for as long as the leader waits for its quorum.
 func TestALeaderWithoutAQuorumStopsOfferingCopies(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 4, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.isolate(4, true)

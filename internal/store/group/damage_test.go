@@ -51,6 +51,7 @@ var logDamages = map[string]func(n *node){
 }
 
 func TestDamagedReplicaDoesNotVoteOnWhatItForgot(t *testing.T) {
+	t.Parallel()
 	for name, damage := range logDamages {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, 3, func(c *cluster) {
@@ -78,6 +79,7 @@ func TestDamagedReplicaDoesNotVoteOnWhatItForgot(t *testing.T) {
 }
 
 func TestSleepingReplicaThatIsLostHealsWithoutAWake(t *testing.T) {
+	t.Parallel()
 	notices := map[string]func(n *node){
 		"at its restart": func(n *node) { n.kill(); n.start() },
 		"as it runs":     func(n *node) { require.NoError(n.cluster.t, n.host.Load().Verify(testGroup)) },
@@ -106,6 +108,7 @@ func TestSleepingReplicaThatIsLostHealsWithoutAWake(t *testing.T) {
 }
 
 func TestDestructionIsForgottenInTime(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 1, func(c *cluster) {
 		c.create(1)
 		require.NoError(t, c.host(1).Destroy(c.ctx(), testGroup))
@@ -121,6 +124,7 @@ func TestDestructionIsForgottenInTime(t *testing.T) {
 }
 
 func TestOneOfTwoVotersHealsFromTheOther(t *testing.T) {
+	t.Parallel()
 	for name, damage := range logDamages {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, 2, func(c *cluster) {
@@ -137,6 +141,7 @@ func TestOneOfTwoVotersHealsFromTheOther(t *testing.T) {
 }
 
 func TestFollowerWithAnOlderLogIsCaughtByItsLeader(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		g := c.lead(1)
@@ -156,6 +161,7 @@ func TestFollowerWithAnOlderLogIsCaughtByItsLeader(t *testing.T) {
 }
 
 func TestLostMachineIsRebuiltAndStillVotes(t *testing.T) {
+	t.Parallel()
 	damages := map[string]func(c *cluster){
 		"reported": func(c *cluster) { c.host(2).Damaged(testGroup); time.Sleep(time.Millisecond) },
 		"garbled":  func(c *cluster) { c.nodes[2].edit("machine/list", func([]byte) []byte { return []byte("?") }) },
@@ -182,6 +188,7 @@ func TestLostMachineIsRebuiltAndStillVotes(t *testing.T) {
 }
 
 func TestOnlyWholeMachineIsFilledByThoseThatAreAhead(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 4)
@@ -200,6 +207,7 @@ func TestOnlyWholeMachineIsFilledByThoseThatAreAhead(t *testing.T) {
 }
 
 func TestFullDiskCostsOnlyThatReplica(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		g := c.lead(1)
@@ -224,6 +232,7 @@ func TestFullDiskCostsOnlyThatReplica(t *testing.T) {
 
 // TestEachDiskCallFails fails call 1 of one node, then call 2, and so on through a group's whole life.
 func TestEachDiskCallFails(t *testing.T) {
+	t.Parallel()
 	for _, victim := range []peer.ID{1, 2, 4} {
 		for _, fault := range []error{syscall.ENOSPC, syscall.EIO, disk.ErrOffline} {
 			t.Run(fmt.Sprintf("node %d %v", victim, fault), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAForgottenDestructionKeepsWhatWasWrittenSince(t *testing.T) {
+	t.Parallel()
 	for name, leaders := range map[string][]peer.ID{"in the same reign": {1}, "after many elections": {2, 1, 2, 1, 2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, 3, func(c *cluster) {
@@ -33,6 +34,7 @@ func TestAForgottenDestructionKeepsWhatWasWrittenSince(t *testing.T) {
 }
 
 func TestADestructionKeepsNothingOfAReplicaThatIsOnlyBehind(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(3, 0, 2)

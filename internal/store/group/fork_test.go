@@ -60,6 +60,7 @@ func (c *cluster) requireKept(id peer.ID, count int, last []byte) {
 }
 
 func TestTheReplicaThatKnowsBetterIsKeptAndReplaced(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		leaders []peer.ID
 		fresh   int
@@ -88,6 +89,7 @@ func TestTheReplicaThatKnowsBetterIsKeptAndReplaced(t *testing.T) {
 }
 
 func TestARollbackHealsIfNothingWasWrittenSince(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.rollBack(func() { c.write(2, 2, 3) })
 		time.Sleep(time.Minute)
@@ -101,6 +103,7 @@ func TestARollbackHealsIfNothingWasWrittenSince(t *testing.T) {
 }
 
 func TestAForkOfElectionsAloneKeepsNothing(t *testing.T) {
+	t.Parallel()
 	for _, tie := range []bool{false, true} {
 		inCluster(t, 3, func(c *cluster) {
 			c.rollBack(func() {
@@ -121,6 +124,7 @@ func TestAForkOfElectionsAloneKeepsNothing(t *testing.T) {
 }
 
 func TestAReplacedReplicaIsComparedBeforeItGoes(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 4, func(c *cluster) {
 		c.rollBack(c.forgettable(1))
 		g := c.lead(1)
@@ -136,6 +140,7 @@ func TestAReplacedReplicaIsComparedBeforeItGoes(t *testing.T) {
 }
 
 func TestATieWaitsForAChoice(t *testing.T) {
+	t.Parallel()
 	nobody := func(peer.ID) bool { return false }
 	gone := func(id peer.ID) bool { return id == 1 }
 	inCluster(t, 3, func(c *cluster) {
@@ -171,6 +176,7 @@ func TestATieWaitsForAChoice(t *testing.T) {
 }
 
 func TestAnOverwrittenTailIsKept(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.rollBack(func() { // node 2 stops before it has stored that the record is committed
 			g := c.open(1)
@@ -191,6 +197,7 @@ func TestAnOverwrittenTailIsKept(t *testing.T) {
 }
 
 func TestASingleForgottenCommitOfAGroupInUseIsAFork(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.rollBack(func() {
 			_, _, err := c.open(1).LeadWith(c.ctx(), []byte("forgotten"))
@@ -205,6 +212,7 @@ func TestASingleForgottenCommitOfAGroupInUseIsAFork(t *testing.T) {
 }
 
 func TestNoFailedCallOrPowerCutLosesAFork(t *testing.T) {
+	t.Parallel()
 	for failing, reached := int64(1), true; reached; failing++ {
 		inCluster(t, 3, func(c *cluster) {
 			c.rollBack(c.forgettable(2))
@@ -232,6 +240,7 @@ func TestNoFailedCallOrPowerCutLosesAFork(t *testing.T) {
 }
 
 func TestNoPassingErrorCostsAReplica(t *testing.T) {
+	t.Parallel()
 	for _, passing := range []error{syscall.EMFILE, syscall.ENOMEM, syscall.ETIMEDOUT, syscall.EIO} {
 		inCluster(t, 3, func(c *cluster) {
 			c.create(1, 2, 3)
@@ -255,6 +264,7 @@ func TestNoPassingErrorCostsAReplica(t *testing.T) {
 }
 
 func TestAReplacedReplicaStaysWhileNoHeirIsWhole(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 4, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 2)
@@ -275,6 +285,7 @@ func TestAReplacedReplicaStaysWhileNoHeirIsWhole(t *testing.T) {
 }
 
 func TestAShortageDoesNotLetAWholeReplicaBeForsaken(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 2)
@@ -296,6 +307,7 @@ func TestAShortageDoesNotLetAWholeReplicaBeForsaken(t *testing.T) {
 }
 
 func TestOfTwoReplicasThatOnlyReadOneGivesWay(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		read := func(id peer.ID) {
 			c.lead(id).Close()
@@ -324,6 +336,7 @@ func TestOfTwoReplicasThatOnlyReadOneGivesWay(t *testing.T) {
 }
 
 func TestAForkedReplicaNeverMakesWayForACopy(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.rollBack(c.forgettable(1))
 		g := c.lead(1)
@@ -340,6 +353,7 @@ func TestAForkedReplicaNeverMakesWayForACopy(t *testing.T) {
 }
 
 func TestAForkOfRepairsAloneKeepsNothing(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 4, func(c *cluster) {
 		c.rollBack(func() {
 			g := c.lead(2)

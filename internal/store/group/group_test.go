@@ -14,6 +14,7 @@ import (
 )
 
 func TestRecordsSurviveDormancyAndPowerLoss(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 200)
@@ -34,6 +35,7 @@ func TestRecordsSurviveDormancyAndPowerLoss(t *testing.T) {
 }
 
 func TestPinnedIdleGroupIsSilent(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		g := c.lead(1)
@@ -63,6 +65,7 @@ func elapsed(do func()) time.Duration {
 }
 
 func TestConfirmWaitsForNoDisk(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		g := c.lead(1)
@@ -77,6 +80,7 @@ func TestConfirmWaitsForNoDisk(t *testing.T) {
 }
 
 func TestProposalsShareSyncsAndIgnoreASlowFollower(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		g := c.lead(1)
@@ -104,6 +108,7 @@ func TestProposalsShareSyncsAndIgnoreASlowFollower(t *testing.T) {
 }
 
 func TestDeposedLeaderConfirmsAndCommitsNothing(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		old := c.lead(1)
@@ -127,6 +132,7 @@ func TestDeposedLeaderConfirmsAndCommitsNothing(t *testing.T) {
 }
 
 func TestLeadWithoutQuorumWithdrawsItsRecord(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.isolate(1, true)
@@ -141,6 +147,7 @@ func TestLeadWithoutQuorumWithdrawsItsRecord(t *testing.T) {
 }
 
 func TestReplicaThatIsBehindCatchesUpToLead(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.isolate(3, true)
@@ -152,6 +159,7 @@ func TestReplicaThatIsBehindCatchesUpToLead(t *testing.T) {
 }
 
 func TestReplicaThatIsFarBehindNamesTheOneAhead(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.isolate(3, true)
@@ -170,6 +178,7 @@ func TestReplicaThatIsFarBehindNamesTheOneAhead(t *testing.T) {
 }
 
 func TestFindLeaderDisturbsNobody(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		follower := c.open(2)
@@ -187,6 +196,7 @@ func TestFindLeaderDisturbsNobody(t *testing.T) {
 }
 
 func TestBadInputIsRefused(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 1, func(c *cluster) {
 		h := c.host(1)
 		for _, id := range []group.ID{"", "../x", ".hidden", "a@new", "a/b"} {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAReplicaThatMissedMoreThanTheLogKeepsIsPatchedInPlace(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 3)
@@ -36,6 +37,7 @@ func TestAReplicaThatMissedMoreThanTheLogKeepsIsPatchedInPlace(t *testing.T) {
 
 // Wherever the power fails in a catch-up, the replica is left whole, and can vote for the only other one.
 func TestPowerLossAtEachStepOfAPatch(t *testing.T) {
+	t.Parallel()
 	for step, reached := 1, true; reached; step++ {
 		inCluster(t, 3, func(c *cluster) {
 			c.create(1, 2, 3)
@@ -68,6 +70,7 @@ func TestPowerLossAtEachStepOfAPatch(t *testing.T) {
 }
 
 func TestALeaderKeepsPaceWithASlowVoterButNotWithAStoppedOne(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		g := c.lead(1)

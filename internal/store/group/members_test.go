@@ -43,6 +43,7 @@ func (c *cluster) requireVoters(voters ...peer.ID) {
 }
 
 func TestStragglerIsBroughtUpToDateWhileDormant(t *testing.T) {
+	t.Parallel()
 	for _, missed := range []int{3, 500} {
 		t.Run(fmt.Sprint(missed, " records"), func(t *testing.T) {
 			inEachAbsence(t, 3, func(c *cluster, away func(peer.ID) func()) {
@@ -62,6 +63,7 @@ func TestStragglerIsBroughtUpToDateWhileDormant(t *testing.T) {
 }
 
 func TestVoterThatMissedCreateGetsACopy(t *testing.T) {
+	t.Parallel()
 	inEachAbsence(t, 3, func(c *cluster, away func(peer.ID) func()) {
 		back := away(3)
 		c.create(1, 2, 3)
@@ -77,6 +79,7 @@ func TestVoterThatMissedCreateGetsACopy(t *testing.T) {
 }
 
 func TestGroupGrowsFromOneVoterAndShrinks(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1)
 		c.write(1, 0, 100)
@@ -101,6 +104,7 @@ func TestGroupGrowsFromOneVoterAndShrinks(t *testing.T) {
 }
 
 func TestOnlyVoterMovesToAnotherNodeAndBack(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 2, func(c *cluster) {
 		c.create(1)
 		for i, from := range []peer.ID{1, 2, 1} {
@@ -116,6 +120,7 @@ func TestOnlyVoterMovesToAnotherNodeAndBack(t *testing.T) {
 }
 
 func TestReplicaReplacedWhileAwayIsRemoved(t *testing.T) {
+	t.Parallel()
 	inEachAbsence(t, 4, func(c *cluster, away func(peer.ID) func()) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 100)
@@ -137,6 +142,7 @@ func TestReplicaReplacedWhileAwayIsRemoved(t *testing.T) {
 }
 
 func TestLearnerOfAFailedReplaceIsDropped(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 5, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.nodes[4].kill()
@@ -151,6 +157,7 @@ func TestLearnerOfAFailedReplaceIsDropped(t *testing.T) {
 }
 
 func TestDestroyReachesAReplicaThatWasAway(t *testing.T) {
+	t.Parallel()
 	inEachAbsence(t, 3, func(c *cluster, away func(peer.ID) func()) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 10)
@@ -177,6 +184,7 @@ func TestDestroyReachesAReplicaThatWasAway(t *testing.T) {
 }
 
 func TestGroupsShareOneQuestionAfterANodeThatHasLeft(t *testing.T) {
+	t.Parallel()
 	const groups = 50
 	inCluster(t, 3, func(c *cluster) {
 		id := func(i int) group.ID { return group.ID(fmt.Sprint("app-test.", i)) }

@@ -6,6 +6,7 @@ import (
 )
 
 func TestMachinesThatWereAllGivenUpButAreWholeComeBack(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 3)

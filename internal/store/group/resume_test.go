@@ -13,6 +13,7 @@ import (
 )
 
 func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
+	t.Parallel()
 	for name, wake := range map[string]struct {
 		on      peer.ID
 		restart bool
@@ -50,6 +51,7 @@ func TestSyncsInARowOfAWakeAndOfACommit(t *testing.T) {
 }
 
 func TestARestedLeaderAppendsNothingWithoutAQuorumOrAfterAnotherHasLed(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 1)
@@ -71,6 +73,7 @@ func TestARestedLeaderAppendsNothingWithoutAQuorumOrAfterAnotherHasLed(t *testin
 }
 
 func TestAnswersFromBeforeTheRestConfirmNothing(t *testing.T) {
+	t.Parallel()
 	const rounds, term = 5, 2
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)

@@ -21,6 +21,7 @@ func freeBytes(fsys disk.FS) int64 {
 }
 
 func TestAReplicaWithNoRoomToCatchUpMakesWayOnlyWhileTheOthersAreWhole(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 1)
@@ -48,6 +49,7 @@ func TestAReplicaWithNoRoomToCatchUpMakesWayOnlyWhileTheOthersAreWhole(t *testin
 }
 
 func TestANodeAtTheFloorTakesNoNewReplicaButCatchesUpOnOneThatItKept(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 4, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 1)

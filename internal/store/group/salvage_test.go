@@ -15,6 +15,7 @@ import (
 )
 
 func TestNoFailedCallOfASalvageSpoilsTheLastCopy(t *testing.T) {
+	t.Parallel()
 	gone := func(id peer.ID) bool { return id == 2 || id == 3 }
 	for failing, reached := int64(1), true; reached; failing++ {
 		inCluster(t, 4, func(c *cluster) {
@@ -45,10 +46,12 @@ func TestNoFailedCallOfASalvageSpoilsTheLastCopy(t *testing.T) {
 }
 
 func TestAReplicaThatMissedAMoveLearnsThatItIsStranded(t *testing.T) {
+	t.Parallel()
 	salvageAfterAMissedMove(t, func(*cluster, func(peer.ID) bool) { time.Sleep(time.Minute) })
 }
 
 func TestAReplicaThatMissedAMoveIsFoundStrandedAtOnce(t *testing.T) {
+	t.Parallel()
 	salvageAfterAMissedMove(t, func(c *cluster, gone func(peer.ID) bool) {
 		standing, err := c.host(1).Consult(c.ctx(), testGroup, gone)
 		require.NoError(c.t, err)
@@ -82,6 +85,7 @@ func salvageAfterAMissedMove(t *testing.T, learn func(c *cluster, gone func(peer
 
 // Node 1 has four records, and the others more.
 func TestOneWholeReplicaIsSalvagedBesideTwoThatAreDamaged(t *testing.T) {
+	t.Parallel()
 	nobody := func(peer.ID) bool { return false }
 	damages := maps.Clone(logDamages)
 	damages["machine lost"] = func(n *node) { n.remove("machine/list") }
@@ -129,6 +133,7 @@ func TestOneWholeReplicaIsSalvagedBesideTwoThatAreDamaged(t *testing.T) {
 }
 
 func TestAForsakenLogStaysLostWhenItsDiskReadsAgain(t *testing.T) {
+	t.Parallel()
 	inCluster(t, 3, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 4)
