@@ -100,6 +100,7 @@ func TestPatchedStoreEqualsOneThatAppliedEveryBatch(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
+			keepInMemory(t)
 			r := rand.New(rand.NewPCG(seed, 2))
 			history, base := randomHistory(r, 300), []uint64{0, 1<<32 - 150}[seed%2] // so that the dates wrap around
 			twin := openStore(t, t.TempDir(), Options{})

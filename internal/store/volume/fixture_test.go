@@ -124,6 +124,15 @@ func openStore(t testing.TB, dir string, opts Options) *Store {
 	return store
 }
 
+func mountTmpfs(t *testing.T, dir string) string {
+	require.NoError(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "huge=never,mode=777"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	return dir
+}
+
+// keepInMemory puts the test's later temporary folders in memory. It is for one that syncs often and loses no power.
+func keepInMemory(t *testing.T) { mountTmpfs(t, filepath.Dir(t.TempDir())) }
+
 func newFixture(t testing.TB) *fixture { return mountStore(t, openStore(t, t.TempDir(), Options{})) }
 
 func mountStore(t testing.TB, store *Store) *fixture {

@@ -45,6 +45,7 @@ func TestForksSeeOnlyTheirOwnWritesWhateverBecomesOfTheirRelatives(t *testing.T)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
+			keepInMemory(t)
 			r := rand.New(rand.NewPCG(seed, 5))
 			born := func(store, twin *Store) *relative {
 				steps, _ := withPoints(r, store.Index(), 120)

@@ -58,6 +58,7 @@ func TestEveryReplicaHasEveryPointHoweverItCaughtUp(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
+			keepInMemory(t)
 			r, base := rand.New(rand.NewPCG(seed, 3)), []uint64{0, 1<<32 - 150}[seed%2]
 			steps, kept := withPoints(r, base, 300)
 			twin, want := openStore(t, t.TempDir(), Options{}), map[uint64][]string{}

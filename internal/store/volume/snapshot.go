@@ -145,7 +145,7 @@ func (s *Snapshot) writeAll(out *frameWriter) error {
 
 // stream writes the first frame and the last, and has body write those between.
 func (s *Snapshot) stream(w io.Writer, version byte, body func(*frameWriter) error) (int64, error) {
-	le, out := binary.LittleEndian, &frameWriter{w: w, scratch: make([]byte, fullBatchBytes)}
+	le, out := binary.LittleEndian, &frameWriter{w: w}
 	out.frame(le.AppendUint64(le.AppendUint64([]byte{version}, s.state.Index), s.state.LastInode))
 	err := body(out)
 	if err == nil {
@@ -190,6 +190,9 @@ func (f *frameWriter) addNames(number uint64, dir *inode) error {
 // blockWriter returns a visitor of a file's blocks.
 func (s *Snapshot) blockWriter(out *frameWriter, number uint64) func(uint64, []cow.Pointer) error {
 	return func(first uint64, pointers []cow.Pointer) error {
+		if size := len(pointers) * blockBytes; size > len(out.scratch) {
+			out.scratch = make([]byte, size)
+		}
 		if err := s.readBlocks(context.Background(), number, first, pointers, out.scratch); err != nil {
 			return err
 		}

@@ -24,7 +24,8 @@ import (
 // bytes, and then returns an int, so that the twin can follow a write that was cut short.
 type step func(root string, limit int) (any, error)
 
-func randomStep(r *rand.Rand) (name string, s step) {
+// randomStep returns a step that may read into buf.
+func randomStep(r *rand.Rand, buf []byte) (name string, s step) {
 	somePath := func() string {
 		return []string{"", "", "d/", "e/", "d/e/"}[r.IntN(5)] + []string{"a", "b", "c", "d", "e"}[r.IntN(5)]
 	}
@@ -56,7 +57,6 @@ func randomStep(r *rand.Rand) (name string, s step) {
 		if offset%3 > 0 { // closing wrote the pages back, so this sends the read to the overlay and the Store
 			_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
 		}
-		buf := make([]byte, 2<<20)
 		n, err := unix.Pread(fd, buf, 0)
 		return string(buf[:max(n, 0)]), err
 	})
@@ -118,12 +118,7 @@ func pwrite(fd int, data []byte, flags int) error {
 }
 
 // newTwin returns a plain file system that counts a file's blocks exactly.
-func newTwin(t *testing.T) string {
-	dir := t.TempDir()
-	require.NoError(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "huge=never,mode=777"))
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	return dir
-}
+func newTwin(t *testing.T) string { return mountTmpfs(t, t.TempDir()) }
 
 // costOf returns what the files below root should count against a quota.
 func costOf(t *testing.T, root string) (total int64) {
@@ -157,7 +152,7 @@ func TestBehavesLikeAPlainFolder(t *testing.T) {
 
 func followTwin(t *testing.T, f *fixture, r *rand.Rand) {
 	const mostPerStep = 320 << 10
-	twin, refusals := newTwin(t), 0
+	twin, refusals, buf := newTwin(t), 0, make([]byte, 2<<20)
 	overwrite := func(way int) {
 		data := randomBytes(512)
 		for _, root := range []string{twin, f.dir} {
@@ -173,7 +168,7 @@ func followTwin(t *testing.T, f *fixture, r *rand.Rand) {
 			f.opts.QuotaBytes = costOf(t, twin) + []int64{1 << 30, 8 << 10, 40 << 10}[i/50%3]
 			f.SetQuota(f.opts.QuotaBytes)
 		}
-		name, step := randomStep(r)
+		name, step := randomStep(r, buf)
 		asTenant(func() {
 			if strings.HasPrefix(name, renaming) {
 				defer f.log.trickle()()
