@@ -95,12 +95,14 @@ func (n *inode) losePower(random *rand.Rand) {
 
 func (n *inode) persist(sector int) {
 	start := sector * sectorBytes
+	n.syncedData = slices.Grow(n.syncedData, max(len(n.data)-len(n.syncedData), 0)) // once, not for each sector
 	n.syncedData = writeAt(n.syncedData, n.data[start:min(start+sectorBytes, len(n.data))], start)
 }
 
 func writeAt(data, p []byte, offset int) []byte {
 	if missing := offset + len(p) - len(data); missing > 0 {
-		data = append(data, make([]byte, missing)...)
+		data = slices.Grow(data, missing)[:offset+len(p)]
+		clear(data[len(data)-missing:])
 	}
 	copy(data[offset:], p)
 	return data
