@@ -208,8 +208,7 @@ func (r *Repairer) loop() {
 			}
 		case <-timer.C:
 			r.lastScan = time.Now()
-			r.scan()
-			if cost = time.Since(r.lastScan); r.unsettled {
+			if cost = cpuTime(r.scan); r.unsettled {
 				soon(r.Tick)
 			} else {
 				soon(r.ticks(rescanTicks)/2 + rand.N(r.ticks(rescanTicks)))
