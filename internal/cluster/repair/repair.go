@@ -208,7 +208,8 @@ func (r *Repairer) loop() {
 			}
 		case <-timer.C:
 			r.lastScan = time.Now()
-			if cost = cpuTime(r.scan); r.unsettled {
+			r.scan()
+			if cost = time.Since(r.lastScan); r.unsettled {
 				soon(r.Tick)
 			} else {
 				soon(r.ticks(rescanTicks)/2 + rand.N(r.ticks(rescanTicks)))
