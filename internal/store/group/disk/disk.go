@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -40,12 +41,17 @@ type File interface {
 }
 
 // ReadAll returns a file's whole content.
-func ReadAll(f File) ([]byte, error) {
+func ReadAll(f File) ([]byte, error) { return ReadInto(new(bytes.Buffer), f) }
+
+// ReadInto is ReadAll into the memory of buf, whose content it drops.
+func ReadInto(buf *bytes.Buffer, f File) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil || size == 0 {
 		return nil, err
 	}
-	data := make([]byte, size)
+	buf.Reset()
+	buf.Grow(int(size))
+	data := buf.AvailableBuffer()[:size:size]
 	_, err = f.ReadAt(data, 0)
 	return data, err
 }

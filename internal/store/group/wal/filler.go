@@ -26,9 +26,9 @@ func (h header) fillerWord(offset int64) (word [8]byte) {
 func (h header) appendFiller(buf []byte, from, to int64) []byte {
 	buf = slices.Grow(buf, int(max(to-from, 0)))
 	for offset := from; offset < to; offset += sectorBytes {
-		word := h.fillerWord(offset)
-		for range sectorBytes / len(word) {
-			buf = append(buf, word[:]...)
+		word, start := h.fillerWord(offset), len(buf)
+		for buf = append(buf, word[:]...); len(buf)-start < sectorBytes; {
+			buf = append(buf, buf[start:]...)
 		}
 	}
 	return buf
@@ -77,8 +77,13 @@ func (p *parsed) checkTail() error {
 
 // isTailFiller reports whether the file has all the filler that its header counts on.
 func (p *parsed) isTailFiller() bool {
-	filler := p.header.appendFiller(nil, p.endBytes, p.header.filledBytes)
-	return bytes.HasPrefix(p.file[p.endBytes:], filler)
+	var sector []byte
+	for offset := p.endBytes; offset < p.header.filledBytes; offset += sectorBytes {
+		if sector = p.header.appendFiller(sector[:0], offset, offset+sectorBytes); !bytes.HasPrefix(p.file[offset:], sector) {
+			return false
+		}
+	}
+	return true
 }
 
 // WithoutFiller returns a log's file up to the filler at its end.

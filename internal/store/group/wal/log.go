@@ -22,6 +22,8 @@ const spareName = "log.spare"
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+var zeros [firstFrameOffset]byte
+
 // Log is an open log. It is not safe for concurrent use, and after an error it
 // can only be closed.
 type Log struct {
@@ -58,7 +60,9 @@ func Create(fsys disk.FS, dir string, c Contents) error {
 // Read returns what a log holds and changes nothing. With ErrDamaged it still
 // returns the members, if they survived.
 func Read(fsys disk.FS, dir string) (Contents, error) {
-	f, p, err := load(fsys, dir)
+	buf := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buf)
+	f, p, err := load(fsys, dir, buf)
 	if err == nil {
 		err = f.Close()
 	}
@@ -67,7 +71,9 @@ func Read(fsys disk.FS, dir string) (Contents, error) {
 
 // Open is Read, but also makes all that it returns durable, and opens the log for writing.
 func Open(fsys disk.FS, dir string) (*Log, Contents, error) {
-	f, p, err := load(fsys, dir)
+	buf := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buf)
+	f, p, err := load(fsys, dir, buf)
 	if err != nil {
 		return nil, p.Contents, err
 	}
@@ -83,10 +89,11 @@ func Open(fsys disk.FS, dir string) (*Log, Contents, error) {
 	return l, p.Contents, nil
 }
 
-func load(fsys disk.FS, dir string) (f disk.File, p parsed, err error) {
+// load reads the file into buf. The contents share no memory with it.
+func load(fsys disk.FS, dir string, buf *bytes.Buffer) (f disk.File, p parsed, err error) {
 	if f, err = fsys.Open(filepath.Join(dir, FileName)); err == nil {
 		var data []byte
-		if data, err = disk.ReadAll(f); err == nil {
+		if data, err = disk.ReadInto(buf, f); err == nil {
 			p, err = parse(data)
 		}
 		if err != nil {
@@ -262,8 +269,9 @@ func (l *Log) fill(f disk.File, c Contents) (err error) {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(buf)
 	buf.Reset()
+	buf.Grow(firstFrameOffset + pageBytes + minFillerBytes)
 	buf.Write(head)
-	buf.Write(make([]byte, firstFrameOffset-len(head)))
+	buf.Write(zeros[len(head):])
 	if l.lastSum, err = l.header.appendFrame(buf, l.header.Salt, &c); err != nil {
 		return err
 	}
