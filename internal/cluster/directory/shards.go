@@ -26,6 +26,8 @@ type Shard uint16
 const (
 	shardGroupPrefix = "dir-"
 	shardKeyPrefix   = "shard/"
+	// Each open Create repeats its question, and all of them together would keep a slow node from answering any in time.
+	foundedAtOnce = 8
 )
 
 func shardOf(key string) Shard {
@@ -109,6 +111,7 @@ func (d *Directory) Found(ctx context.Context, voters []peer.ID) error {
 		return err
 	}
 	creates, ctx := errgroup.WithContext(ctx)
+	creates.SetLimit(foundedAtOnce)
 	for shard := range Shard(Shards) {
 		creates.Go(func() error {
 			if err := d.server.groups.Create(ctx, shard.Group(), d.Voters(shard)); err != nil {

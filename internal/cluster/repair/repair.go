@@ -84,7 +84,7 @@ type Hooks struct {
 // Pacing, in jobs at once on one node and in ticks.
 const (
 	maxStackJobs = 6 // shared by the nodes of one machine
-	maxShardJobs = 16
+	maxShardJobs = 4 // as many as a node fetches; more would only repeat their offers
 
 	rescanTicks     = 60  // between scans when nothing is known to be amiss
 	quietTicks      = 5   // without news of nodes before shards move
