@@ -24,12 +24,19 @@ const (
 	dialTimeout   = 4 * time.Second
 	acceptTimeout = 10 * time.Second
 	maxHandshakes = 1024
+	// vacatedFor is how long a successor's refusal stands. Each costs both ends a whole handshake.
+	vacatedFor = time.Second
 )
 
 // ErrOtherNode is an ErrUnreachable whose cause is a successor at the same address.
 var ErrOtherNode = errors.New("another node has its address now")
 
 var errNoAddress = errors.New("its address is not known")
+
+type residence struct {
+	node ID
+	addr string
+}
 
 // hello says who calls whom. A zero to means any node, and an empty service the
 // shared connection.
@@ -65,6 +72,10 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello, early fun
 		ctx, cancel = context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 	}
+	tried := residence{h.to, addr}
+	if _, left := t.vacated.Load(tried); left {
+		return nil, fmt.Errorf("greet %s: %w", addr, ErrOtherNode)
+	}
 	dial := t.opts.Dial
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
@@ -89,6 +100,8 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello, early fun
 			return tc, nil
 		case refuseOtherNode:
 			err = ErrOtherNode
+			t.vacated.Store(tried, true)
+			time.AfterFunc(vacatedFor, func() { t.vacated.Delete(tried) })
 		default:
 			err = errStarting
 		}

@@ -87,6 +87,7 @@ type Transport struct {
 	channels sync.Map // name -> func(ID, []byte)
 	handlers sync.Map // name -> handler
 	services sync.Map // name -> *listener
+	vacated  sync.Map // of residences where another node has just answered
 	detours  sync.Map // ID -> *detour
 
 	messagesSent, messagesReceived, callsSent atomic.Uint64
