@@ -135,7 +135,9 @@ func (r *Repairer) setDraining(draining bool) error {
 	if draining && len(others) < placement.Copies {
 		return ErrTooFewNodes
 	}
-	r.drain.obstacles = ""
+	if r.drain.obstacles = ""; draining {
+		r.Reserve.Spend() // other nodes begin their moves before this one's next scan
+	}
 	return r.Members.SetDraining(draining)
 }
 
