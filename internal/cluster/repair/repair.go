@@ -123,8 +123,9 @@ type Repairer struct {
 	lastScan            time.Time
 	unevenSince         time.Time
 	queue               []group.ID // the stacks that the last scan found work for, the most urgent first
-	unsettled           bool       // the last scan left something to come back to
-	shardsShort         bool       // so the directory gets a head start, as every app depends on it
+	shardQueue          []group.ID
+	unsettled           bool // the last scan left something to come back to
+	shardsShort         bool // so the directory gets a head start, as every app depends on it
 }
 
 // note is what the loop remembers of one group.
@@ -201,9 +202,12 @@ func (r *Repairer) loop() {
 			soon(r.Tick / 10)
 		case o := <-r.done:
 			r.finish(o)
-			if _, isStack := directory.StackOf(o.group); isStack && len(r.queue) > 0 {
+			switch _, isShard := directory.ShardOf(o.group); {
+			case isShard && len(r.shardQueue) > 0:
+				r.survey().startQueuedShards()
+			case !isShard && len(r.queue) > 0:
 				r.survey().startQueued()
-			} else {
+			default:
 				soon(r.Tick / 100)
 			}
 		case <-timer.C:

@@ -40,8 +40,9 @@ type job struct {
 type dueJob struct {
 	group group.ID
 	job
-	danger  int
-	records uint64
+	danger    int
+	records   uint64
+	waitTicks int
 }
 
 // compare puts the group nearest to losing its quorum first, then the cheaper move, and then the one with most
@@ -52,6 +53,19 @@ func (a dueJob) compare(b dueJob) int {
 		return cmp.Compare(b.relief, a.relief)
 	}
 	return cmp.Or(cmp.Compare(a.relief, b.relief), cmp.Compare(b.danger, a.danger), cmp.Compare(a.use, b.use), cmp.Compare(b.records, a.records))
+}
+
+// compareShards has a node do its own share before it stands in for others, who are probably at work on theirs.
+func (a dueJob) compareShards(b dueJob) int {
+	return cmp.Or(cmp.Compare(b.danger, a.danger), cmp.Compare(a.waitTicks, b.waitTicks))
+}
+
+func inOrder(due []dueJob, compare func(a, b dueJob) int) (queue []group.ID) {
+	slices.SortFunc(due, compare)
+	for _, d := range due {
+		queue = append(queue, d.group)
+	}
+	return queue
 }
 
 // survey is the cluster as one scan sees it.
@@ -94,10 +108,11 @@ func (r *Repairer) scan() {
 	maps.DeleteFunc(r.unlisted, func(id peer.ID, _ time.Time) bool { return r.isUp(id) })
 	held := r.Groups.List()
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
-	var due []dueJob
+	due := map[bool][]dueJob{} // by whether the group is a shard
 	for _, i := range rand.Perm(len(held)) {
 		if d := s.visit(held[i]); d.why != "" {
-			due = append(due, d)
+			_, isShard := directory.ShardOf(d.group)
+			due[isShard] = append(due[isShard], d)
 		}
 	}
 	r.risks.Store(new(s.found))
@@ -106,15 +121,8 @@ func (r *Repairer) scan() {
 	} else if !s.isUneven && s.quiet { // else news of any node would begin the wait anew
 		r.unevenSince = time.Time{}
 	}
-	slices.SortFunc(due, dueJob.compare)
-	r.queue = nil
-	for _, d := range due {
-		if _, isShard := directory.ShardOf(d.group); isShard {
-			s.launch(d.group, d.job)
-		} else {
-			r.queue = append(r.queue, d.group)
-		}
-	}
+	r.shardQueue, r.queue = inOrder(due[true], dueJob.compareShards), inOrder(due[false], dueJob.compare)
+	s.startQueuedShards()
 	s.startQueued()
 	if s.node.Draining && len(held) > 0 {
 		s.unsettled = true
@@ -132,6 +140,14 @@ func (s *survey) startQueued() {
 			return
 		}
 		if stack, _ := directory.StackOf(d.group); d.why != "" && (d.relief == 0 || s.Movable == nil || s.Movable(stack)) {
+			s.launch(d.group, d.job)
+		}
+	}
+}
+
+func (s *survey) startQueuedShards() {
+	for ; len(s.shardQueue) > 0 && s.hasSlot(true); s.shardQueue = s.shardQueue[1:] {
+		if d := s.visit(s.shardQueue[0]); d.why != "" {
 			s.launch(d.group, d.job)
 		}
 	}
@@ -183,7 +199,7 @@ func (s *survey) visit(id group.ID) (due dueJob) {
 	}
 	if j.members = members; isReady && !since.IsZero() && time.Since(since) >= s.ticks(waitTicks) {
 		standing, _ := s.Groups.Standing(id)
-		due = dueJob{id, j, v.danger(), standing.Last.Index}
+		due = dueJob{id, j, v.danger(), standing.Last.Index, waitTicks}
 	}
 	return due
 }
