@@ -84,7 +84,6 @@ type Hooks struct {
 // Pacing, in jobs at once on one node and in ticks.
 const (
 	maxStackJobs = 6 // shared by the nodes of one machine
-	maxShardJobs = 4 // as many as a node fetches; more would only repeat their offers
 
 	rescanTicks     = 60  // between scans when nothing is known to be amiss
 	quietTicks      = 5   // without news of nodes before shards move
@@ -115,7 +114,8 @@ type Repairer struct {
 	notes               map[group.ID]*note
 	unlisted            map[peer.ID]time.Time // voters that the list lacks, and since when
 	running             map[bool]int          // by whether the group is a shard
-	sharers             int                   // nodes on this machine
+	shardJobs           window
+	sharers             int // nodes on this machine
 	generation          uint64
 	outage              outage
 	outageEased         time.Time
@@ -224,7 +224,7 @@ func (r *Repairer) loop() {
 
 func (r *Repairer) hasSlot(forShard bool) bool {
 	if forShard {
-		return r.running[true] < maxShardJobs
+		return r.running[true] < r.shardJobs.size()
 	}
 	return r.running[false] < max(1, maxStackJobs/r.sharers)
 }
@@ -262,6 +262,9 @@ func (r *Repairer) finish(o outcome) {
 	if o.job.seek {
 		n.sought = time.Now()
 		return
+	}
+	if prompt := o.took < r.ticks(promptTicks); isShard && (o.err == nil || !prompt) {
+		r.shardJobs.adapt(prompt)
 	}
 	if o.err == nil {
 		n.failures, n.successor, n.amissSince = 0, 0, time.Time{}
