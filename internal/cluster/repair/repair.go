@@ -115,7 +115,8 @@ type Repairer struct {
 	unlisted            map[peer.ID]time.Time // voters that the list lacks, and since when
 	running             map[bool]int          // by whether the group is a shard
 	shardJobs           window
-	sharers             int // nodes on this machine
+	tooFullForShards    map[peer.ID]time.Time // every shard's passedOver: where one does not fit, none does
+	sharers             int                   // nodes on this machine
 	generation          uint64
 	outage              outage
 	outageEased         time.Time
@@ -156,6 +157,7 @@ func Start(opts Options) *Repairer {
 		Options: opts, self: opts.Members.Peers.Self(),
 		wake: make(chan struct{}, 1), done: make(chan outcome),
 		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{},
+		tooFullForShards: map[peer.ID]time.Time{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.risks.Store(new(Risks))

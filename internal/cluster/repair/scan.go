@@ -158,6 +158,9 @@ func (s *survey) visit(id group.ID) (due dueJob) {
 	n := s.notes[id]
 	if n == nil {
 		n = new(note)
+		if _, isShard := directory.ShardOf(id); isShard {
+			n.passedOver = s.tooFullForShards
+		}
 		s.notes[id] = n
 	}
 	if n.busy {
