@@ -31,8 +31,8 @@ import (
 const patience = 60 * time.Second
 
 // clusters bounds how many run at once. Each starts and spreads all the directory's shards, and
-// under the race detector five that do so together can slow each other past the product's time limits.
-var clusters = make(chan struct{}, runtime.NumCPU()/16+1)
+// under the race detector three that do so together can slow each other past the product's time limits.
+var clusters = make(chan struct{}, runtime.NumCPU()/32+1)
 
 // node is a place for a cluster node, which tests start, stop and tamper with.
 type node struct {
