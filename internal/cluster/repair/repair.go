@@ -84,7 +84,6 @@ type Hooks struct {
 // Pacing, in jobs at once on one node and in ticks.
 const (
 	maxStackJobs = 6 // shared by the nodes of one machine
-	maxShardJobs = 16
 
 	rescanTicks     = 60  // between scans when nothing is known to be amiss
 	quietTicks      = 5   // without news of nodes before shards move
@@ -115,6 +114,8 @@ type Repairer struct {
 	notes               map[group.ID]*note
 	unlisted            map[peer.ID]time.Time // voters that the list lacks, and since when
 	running             map[bool]int          // by whether the group is a shard
+	shardJobs           window
+	tooFullForShards    map[peer.ID]time.Time // every shard's passedOver: where one does not fit, none does
 	sharers             int                   // nodes on this machine
 	generation          uint64
 	outage              outage
@@ -123,8 +124,9 @@ type Repairer struct {
 	lastScan            time.Time
 	unevenSince         time.Time
 	queue               []group.ID // the stacks that the last scan found work for, the most urgent first
-	unsettled           bool       // the last scan left something to come back to
-	shardsShort         bool       // so the directory gets a head start, as every app depends on it
+	shardQueue          []group.ID
+	unsettled           bool // the last scan left something to come back to
+	shardsShort         bool // so the directory gets a head start, as every app depends on it
 }
 
 // note is what the loop remembers of one group.
@@ -155,6 +157,7 @@ func Start(opts Options) *Repairer {
 		Options: opts, self: opts.Members.Peers.Self(),
 		wake: make(chan struct{}, 1), done: make(chan outcome),
 		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{},
+		tooFullForShards: map[peer.ID]time.Time{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.risks.Store(new(Risks))
@@ -201,9 +204,12 @@ func (r *Repairer) loop() {
 			soon(r.Tick / 10)
 		case o := <-r.done:
 			r.finish(o)
-			if _, isStack := directory.StackOf(o.group); isStack && len(r.queue) > 0 {
+			switch _, isShard := directory.ShardOf(o.group); {
+			case isShard && len(r.shardQueue) > 0:
+				r.survey().startQueuedShards()
+			case !isShard && len(r.queue) > 0:
 				r.survey().startQueued()
-			} else {
+			default:
 				soon(r.Tick / 100)
 			}
 		case <-timer.C:
@@ -220,7 +226,7 @@ func (r *Repairer) loop() {
 
 func (r *Repairer) hasSlot(forShard bool) bool {
 	if forShard {
-		return r.running[true] < maxShardJobs
+		return r.running[true] < r.shardJobs.size()
 	}
 	return r.running[false] < max(1, maxStackJobs/r.sharers)
 }
@@ -258,6 +264,9 @@ func (r *Repairer) finish(o outcome) {
 	if o.job.seek {
 		n.sought = time.Now()
 		return
+	}
+	if prompt := o.took < r.ticks(promptTicks); isShard && (o.err == nil || !prompt) {
+		r.shardJobs.adapt(prompt)
 	}
 	if o.err == nil {
 		n.failures, n.successor, n.amissSince = 0, 0, time.Time{}
