@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -138,6 +139,7 @@ func FuzzDetect(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, name, content, web string) {
+		name = path.Join("/", name)[1:] // a MapFS would make a folder with no name of "a//b", and that holds itself
 		for _, l := range languages {
 			project := fstest.MapFS{l.markers[0]: {}, "server.js": {}, "main.py": {}, "config.ru": {}}
 			project[name] = &fstest.MapFile{Data: []byte(content)}
