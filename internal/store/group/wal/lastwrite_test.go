@@ -69,6 +69,7 @@ func requireNoSilentLoss(t *testing.T, file []byte, acknowledged int) {
 }
 
 func TestDamageAfterAPowerLossLosesNothingSilently(t *testing.T) {
+	t.Parallel()
 	failEachCall(t, 20, appendMixed, len(mixedSizes), func(fsys disk.FS, acknowledged int, _ string) {
 		requireNoSilentLoss(t, contentOf(t, fsys), acknowledged)
 	})

@@ -97,6 +97,7 @@ func failEachCall(t *testing.T, seeds uint64, grow func(disk.FS, int) (int, erro
 }
 
 func TestNoFailedCallLosesAnEntry(t *testing.T) {
+	t.Parallel()
 	failEachCall(t, 20, grow, 9, func(fsys disk.FS, acknowledged int, run string) {
 		stored, err := Read(fsys, dir)
 		require.NoError(t, err, "a torn write is not damage: %s", run)
@@ -108,11 +109,12 @@ func TestNoFailedCallLosesAnEntry(t *testing.T) {
 }
 
 func TestDamageIsNeverTakenForATornTail(t *testing.T) {
+	t.Parallel()
 	const count = 4
 	file := fileOf(t, count)
-	used := len(WithoutFiller(file))
+	used, flipped := len(WithoutFiller(file)), slices.Clone(file)
 	for at := range used {
-		flipped := slices.Clone(file)
+		copy(flipped, file[:used])
 		flipped[at] ^= 0x10
 		p, err := parse(flipped)
 		if at < firstFrameOffset {
@@ -125,6 +127,7 @@ func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 		_, err = parse(file[:at])
 		require.ErrorIs(t, err, ErrDamaged, "cut at %d", at)
 	}
+	require.True(t, bytes.Equal(file[used:], flipped[used:]), "each round had the same filler")
 }
 
 func TestLaterEntriesReplaceConflictingOnes(t *testing.T) {
