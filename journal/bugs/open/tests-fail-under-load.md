@@ -57,5 +57,29 @@ A profile of the machine had a fifth of its samples in `smp_call_function_many_c
 With nothing beside it, `cluster` passed without the race detector, and failed 2 tests of 38 with it. By themselves those two passed, in 12 and 26 s, against 15 and 26 s at `0cdd2975`.
 One is `TestReplicasMoveToNewMachinesAndEvenOut`, whose nodes share a machine, and placement for such nodes has changed since. It then passed 16 times of 16, which does not rule a rare stall out.
 
-`TestStateSurvivesSleeps/system_v` failed once: a removed segment outlived its last detach. By reading, the pager may still have held the exited child's memory,
-or a fork in the test's process may have copied the attachment through which a segment is saved. Neither is confirmed.
+## The unit tests that a slow machine failed
+
+The runs below were at a load of 200 to 600 on 32 cores.
+
+**`TestCleanStops` had two causes.** A save learnt that a file in `/tmp` was over the limit by copying 128 MiB of it, with 700 MB of allocations for each refusal. It now counts first.
+With only that fixed, 1 run of 25 still failed, on the freeze below. CI's output was cut, so we do not know which of the two it met.
+
+**"A process did not stop within 2s": the tests were wrong.** We suspected that the tracer spins at real-time priority. In the stacks that we read, of freezes that had lasted half a second, it was waiting for a processor or polling.
+A node gives such a freeze up, so that an app is not held half stopped, and tries again later. The tests took that answer for a failure.
+
+| Option | Verdict |
+|---|---|
+| Count only the polls' own pauses towards the 2 s | An app on a starved node would be held for longer |
+| Let the tests try again, as a node does | A freeze that hangs now and then would pass |
+| Give a test's freeze a minute | Chosen. One that hangs still fails. One of 2 to 60 s no longer does |
+
+`TestAFreezeThatCannotFinishIsAbandoned` and all tests of real nodes keep the 2 s.
+
+**`timers_on_clocks_that_count_the_sleep`: the test was wrong.** So that no timer fires early, a save stamps the clocks after it has read the timers. Each is then late by the rest of that save, and the test allowed one second for three saves.
+It now allows the time that its saves and wakes took. With the sleep left out of a timerfd, or of a POSIX timer, `TestTimersCountALongSleep` failed 5 runs of 5.
+
+**`system_v`: the test was wrong.** It expected a removed segment to be gone at its last detach. But whoever looks at a child's memory as it exits, as the pager does, keeps its attachments for a moment.
+With no Tidewell at all, the segment outlived the detach in 24 rounds of 300 beside a reader of the child's `smaps`, and in none without. The test now waits for it to go, and fails if a wake forgets the removal.
+
+**Open: `TestHomeRefusals/relayed` failed once,** when a connection by way of the relay was not made before the request's deadline. It did not recur in over 2,000 runs, of which the slowest took 1.1 s.
+Most tests of the proxy use real sockets and its real deadline, so a stall of a few seconds fails them. They are unchanged.
