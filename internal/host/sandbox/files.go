@@ -80,6 +80,12 @@ func (f *files) leave(c *Cell) {
 	f.mu.Lock()
 	shown := f.releases[c]
 	delete(f.releases, c)
+	if shown != nil {
+		if mount, has := shown.copies[c]; has {
+			delete(shown.copies, c)
+			defer unix.Close(mount)
+		}
+	}
 	for _, other := range f.releases {
 		if other == shown {
 			shown = nil

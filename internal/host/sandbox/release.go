@@ -15,9 +15,17 @@ const firstUserAttribute = "trusted.tidewell.stack"
 
 // release is how the cells of a box see a release's folder.
 type release struct {
-	overlay  *overlay // nil for the folder's first user
-	at       string   // AppDir, or "" for an image
-	outdated bool     // a new cell is not to share the overlay
+	overlay  *overlay      // nil for the folder's first user
+	at       string        // AppDir, or "" for an image
+	outdated bool          // a new cell is not to share the overlay
+	copies   map[*Cell]int // the mounts of the overlay in cells other than the first
+}
+
+func (r *release) mountIn(c *Cell) int {
+	if mount, has := r.copies[c]; has {
+		return mount
+	}
+	return r.overlay.mount
 }
 
 func (r *release) isStale(path string) bool {
@@ -50,9 +58,9 @@ func (b *Box) mountRelease(c *Cell, dir, at string) (int, error) {
 		}
 		if shown.outdated {
 			isOutdated = true
-		} else if mount, err := other.cloneMount(shown.overlay.mount); err == nil { // else that cell has ended, and holds no lock
-			b.files.releases[c] = shown
-			return mount, nil
+		} else if mount, err := other.cloneMount(shown.mountIn(other)); err == nil { // else that cell has ended, and holds no lock
+			b.files.releases[c], shown.copies[c] = shown, mount
+			return unix.FcntlInt(uintptr(mount), unix.F_DUPFD_CLOEXEC, 0)
 		}
 	}
 	var o *overlay
@@ -70,7 +78,7 @@ func (b *Box) mountRelease(c *Cell, dir, at string) (int, error) {
 			return -1, err
 		}
 	}
-	b.files.releases[c] = &release{overlay: o, at: at}
+	b.files.releases[c] = &release{overlay: o, at: at, copies: map[*Cell]int{}}
 	return unix.FcntlInt(uintptr(o.mount), unix.F_DUPFD_CLOEXEC, 0)
 }
 

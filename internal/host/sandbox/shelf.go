@@ -128,7 +128,8 @@ func (b *Box) KeepOverlays(c *Cell) (failed error) {
 	b.files.mu.RLock()
 	defer b.files.mu.RUnlock()
 	seen := map[*overlay]*os.File{}
-	if shown := b.files.releases[c]; shown != nil && shown.overlay != nil {
+	shown := b.files.releases[c]
+	if shown != nil && shown.overlay != nil {
 		seen[shown.overlay] = own
 	}
 	for _, v := range b.files.views {
@@ -146,7 +147,11 @@ func (b *Box) KeepOverlays(c *Cell) (failed error) {
 			next = append(next, before[i])
 			continue
 		}
-		mount, err := cloneMount(namespace, o.mount)
+		attached := o.mount
+		if namespace == own {
+			attached = shown.mountIn(c)
+		}
+		mount, err := cloneMount(namespace, attached)
 		if err != nil {
 			failed = errors.Join(failed, err)
 			continue
