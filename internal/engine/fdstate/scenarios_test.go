@@ -129,6 +129,18 @@ func TestTimersCountALongSleep(t *testing.T) {
 	}
 }
 
+func TestPacketsBehindAResetSurviveSleepsOnceItIsRead(t *testing.T) {
+	t.Parallel()
+	p := start(t, "packets_behind_a_reset")
+	for range 2 {
+		require.ErrorIs(t, saveAndThaw(p), fdstate.ErrBusy)
+	}
+	require.Equal(t, "paused", p.Ask(""), "the program reads the error")
+	p.Cycle()
+	p.Cycle()
+	finish(t, p)
+}
+
 func TestCaptureDisturbsNothing(t *testing.T) {
 	each(t, "test_", func(t *testing.T, p *capturetest.Part, _ string) {
 		require.NoError(t, saveAndThaw(p))

@@ -540,6 +540,14 @@ def busy_packets_behind_a_reset() -> None:
     same((own.recv(9), own.recv(9)), (b"bye", b""))
 
 
+def packets_behind_a_reset() -> None:
+    own = reset_by_peer(socket.SOCK_SEQPACKET, b"bye")
+    pause()
+    fails(errno.ECONNRESET, lambda: own.recv(9))
+    pause()
+    same((own.recv(9), own.recv(9)), (b"bye", b""))
+
+
 def in_child(action: Callable[[], object]) -> None:
     if (pid := os.fork()) == 0:
         action()
