@@ -107,6 +107,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Topic | Entry | In short |
 |---|---|---|
 | Memory | [breaking-pages](runs/breaking-pages.md) | No wrong page came. Whole loads had three outages, two failing tests, and had taken paging out of many others. Stands: yes. |
+| Tests and measurements | [all-finds](runs/all-finds.md) | None of 237 testers' scripts shows a loss or a wrong answer. Seven are outdated, one shows a new way to a clean stop, two show faults that `193cba1` has too, and a few fail when the machine stalls. |
 | Tests and measurements | [breaking-archive](runs/breaking-archive.md) | The archive gave seven wrong answers and `turn` one loss, all fixed before a release; forks' data held. |
 | Tests and measurements | [breaking-builds](runs/breaking-builds.md) | A model that wrote none of it read the changed tests, and tried builds on real nodes: what went wrong was fixed. |
 | Tests and measurements | [breaking-clocks](runs/breaking-clocks.md) | A second model tried the design on real nodes, and found an overwritten variable, stale answers, a replay and slow first wakes. |
@@ -161,6 +162,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [reaped-stat-open-boots](bugs/open/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`. | partly fixed |
+| [relayed-reply-boots](bugs/open/relayed-reply-boots.md) | C6 | An app sleeps by a clean stop if it has a long reply unread on a connection that it opened while its database or cache was booting. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
@@ -197,6 +199,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
+| [url-breaks-asyncpg](bugs/open/url-breaks-asyncpg.md) | C | SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable` from it. | open |
 
 ### Fixed
 
