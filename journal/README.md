@@ -484,6 +484,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
+| [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
