@@ -3,6 +3,7 @@ package known
 // bugs has a row for each script in this folder. When a bug is fixed, delete its script and its row.
 var bugs = []bug{
 	{"backups/endless_grants.py", "grant-fails-backup.md", slow},
+	{"backups/killed_upload_stays.py", "killed-upload-leaves-litter.md", slow},
 	{"backups/neighbour_fails_backups.py", "crowded-node-fails-backups.md", slow},
 	{"backups/short_disk_drops_marks.py", "short-disk-drops-young-marks.md", slow},
 	{"cluster/earlier_redis_stays_down.py", "earlier-redis-cannot-replay.md", slow},
@@ -14,6 +15,7 @@ var bugs = []bug{
 	{"images/large_mapping_is_read.py", "large-mapping-wakes-slowly.md", slow},
 	{"images/reaped_mountinfo_boots.py", "reaped-stat-open-boots.md", slow},
 	{"images/redis_timeout_counts_sleep.py", "redis-timeout-counts-sleep.md", slow},
+	{"images/relayed_reply_boots.py", "relayed-reply-boots.md", slow},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", slow},
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", slow},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", slow},
