@@ -46,7 +46,7 @@ In every row the rate is about one over the app's CPU for a request. So Node's o
 
 - The shim's work in each turn of the event loop is too small: an empty turn takes 2.5, 2.4 and 2.7 µs with it, and 2.7, 2.2 and 1.9 without.
 - The app takes about as many page faults after a wake: 7,500 in 3,300 requests in `193cba1`, and 8,900 in 3,600.
-- Each run's slowest round is much slower: 6,718, 5,810 and 3,801 a second, against 6,066, 7,900 and 6,060. All these rounds lie within a minute of a wake, and last under a second.
+- In two runs of three the slowest round is much slower: 6,718, 5,810 and 3,801 a second, against 6,066, 7,900 and 6,060. All these rounds lie within a minute of a wake, and last under a second.
   So the loss may be a stall after the wake, and no cost of each request. Rounds of 10 s, and an app that never slept, would tell. Neither was timed.
 
 ## Round trips after a pause
