@@ -68,6 +68,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
 | Saving and waking processes | [time-asleep](design/time-asleep.md) | The monotonic clock counts a sleep; children resume first, and the first request waits for the timers that fell due. Stands: yes. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
+| Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
