@@ -81,7 +81,7 @@ func (r *Repairer) empty(ctx context.Context, id peer.ID, report func(Progress))
 
 // poller returns a call that starts the node's drain, and tells how far it has come.
 func (r *Repairer) poller(ctx context.Context, id peer.ID) func() (Progress, error) {
-	first, err := peer.Call[drainProgress](ctx, r.Members.Peers, id, pollCall, 0)
+	first, err := pollDrain(ctx, r.Members.Peers, id, 0)
 	return func() (Progress, error) {
 		if isUnserved(err) {
 			left, err := peer.Call[int](ctx, r.Members.Peers, id, drainCall, true)
@@ -89,9 +89,18 @@ func (r *Repairer) poller(ctx context.Context, id peer.ID) func() (Progress, err
 		} else if err != nil {
 			return Progress{}, err
 		}
-		now, err := peer.Call[drainProgress](ctx, r.Members.Peers, id, pollCall, first.Ticket)
+		now, err := pollDrain(ctx, r.Members.Peers, id, first.Ticket)
 		return Progress{now.ReplicasLeft, now.Obstacles}, err
 	}
+}
+
+// pollDrain asks a second time, as a connection to a busy node may break while the node lives.
+func pollDrain(ctx context.Context, peers *peer.Transport, id peer.ID, ticket uint64) (drainProgress, error) {
+	now, err := peer.Call[drainProgress](ctx, peers, id, pollCall, ticket)
+	if errors.Is(err, peer.ErrUnreachable) && !isUnserved(err) {
+		return peer.Call[drainProgress](ctx, peers, id, pollCall, ticket)
+	}
+	return now, err
 }
 
 // isUnserved reports whether a call went to a node that is yet to be upgraded.
