@@ -37,7 +37,7 @@ func (s *slot) reconcile(got reports) bool {
 	if len(rivals) > 0 {
 		return false
 	}
-	var differ, silent, led bool
+	var differ, silent, led, missedChange bool
 	for _, id := range members.All() {
 		status := got[id]
 		if !got.answered(id) {
@@ -45,8 +45,12 @@ func (s *slot) reconcile(got reports) bool {
 			continue
 		}
 		led = led || status.Led
+		missedChange = missedChange || status.Whole() && status.Members.Index != members.Index
 		differ = differ || !status.Whole() || status.Last != own.Last || status.Commit != status.Last.Index ||
 			status.Members.Index != members.Index || members.Joint()
+	}
+	if missedChange && !silent {
+		led = false // unless one of them leads, the leader that they have heard has removed itself
 	}
 	if best == 0 {
 		s.recheckSoon()
