@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,7 +50,7 @@ func (c *Cluster) Command(args ...string) *exec.Cmd {
 	c.t.Helper()
 	cmd := exec.CommandContext(c.Context(), c.Binary, args...)
 	cmd.Env = append(os.Environ(), "TIDEWELL_API="+c.Live().API, "TIDEWELL_TOKEN="+c.Token)
-	cmd.WaitDelay = time.Second
+	cmd.WaitDelay = Patience
 	return cmd
 }
 
