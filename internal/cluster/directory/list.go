@@ -18,6 +18,8 @@ const (
 	quorumSurveyTime, copySurveyTime = 5 * time.Second, 2 * time.Second
 	// quorumCheckGap is how often it looks whether gossip has given the quorum up.
 	quorumCheckGap = 250 * time.Millisecond
+	// A shard at rest must elect a leader first. On slow nodes, all those elections at once would time out.
+	listedAtOnce = 16
 )
 
 // Gaps lets a listing go on without some shards' quorums, and notes which. The zero value is ready for use.
@@ -90,6 +92,9 @@ func (d *Directory) list(ctx context.Context, prefix, after string, limit int, g
 		share := min((limit-len(entries))/Shards*3/2+8, maxScanEntries)
 		var replies [Shards]reply
 		calls, ctx := errgroup.WithContext(ctx)
+		if gaps == nil { // else the waits for shards without a quorum would add up
+			calls.SetLimit(listedAtOnce)
+		}
 		for shard := range Shard(Shards) {
 			calls.Go(func() (err error) {
 				req := request{Shard: shard, Scan: &scan{prefix, after, share}}
