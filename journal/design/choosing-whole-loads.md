@@ -19,7 +19,7 @@ A part is loaded whole if *its load's time × (1 + half the other stacks that ar
 
 ## The cause, alone
 
-Commit `9bbb0b75` switches the rule in running nodes (`exp/run.sh`). Only one run of `lone` came back: our time limit cut the next scenario off, and its mounts spoiled the rest. So `burst` and `slow-disk` have still not run without whole loads,
+Commit `9bbb0b75` switches the rule in running nodes (`exp/run.sh`). Only one run of `lone` came back: our time limit cut the next scenario off, and its mounts spoiled the rest. So `burst` and `slow-disk` ran without whole loads only [later](pricing-streams.md),
 and no piece of the rule has a figure of its own. The rows followed each other on the same three stacks with random heaps of 128 MB, 15 wakes each, on a 32-core machine. Milliseconds:
 
 | In this order | p50 | p90 | Slowest | CPU | Faults on the disk | MB read |
@@ -60,7 +60,7 @@ The light storm has kept its gain, though only the new code ran it. `mixed-storm
 
 **What is left.**
 
-- **`slow-disk`'s median is no better.** Unchecked suspects: a load is priced at four times the disk's measured speed until one has been late, and a capped disk is quick for a moment; windows add bytes.
+- **`slow-disk`'s median is no better.** Suspects, [since tried in part](pricing-streams.md): a load is priced at four times the disk's measured speed until one has been late, and a capped disk is quick for a moment; windows add bytes.
 - **A burst still loads too much.** Its mean wake waits 56 to 68 ms for pages, against 19 to 24. Small parts pack well, so their guess is high, and both bursts were among their first wakes. The guess should probably grow with size.
 - **`lone` still loads some wakes whole,** by its bytes a third to a half. A first paged wake is dear, which likely tips the toll.
 
