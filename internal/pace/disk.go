@@ -1,5 +1,7 @@
 package pace
 
+import "tidewell/internal/xp"
+
 import (
 	"cmp"
 	"context"
@@ -82,6 +84,7 @@ type disk struct {
 	timerAt        time.Time // zero unless it is set
 
 	speed      speed
+	streams    streamSpeed
 	processors processors
 }
 
@@ -190,6 +193,9 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 func (d *disk) start(l *lane, r *request, now time.Time) {
 	d.account(now)
 	l.running, r.began = append(l.running, r), now
+	if r.isOfStream() {
+		d.streams.start(now)
+	}
 	if r.class >= Load {
 		d.backgroundBusy++
 	} else {
@@ -228,7 +234,10 @@ func (d *disk) account(now time.Time) {
 	if now.Before(d.speed.accountedAt) { // it was posted
 		return
 	}
-	d.speed.account(now, len(d.faults.running)+len(d.bulk.running) > 0, d.processors.pressure())
+	busy := d.speed.account(now, len(d.faults.running)+len(d.bulk.running) > 0, d.processors.pressure())
+	if d.streams.running > 0 {
+		d.streams.busySeconds += busy.Seconds()
+	}
 }
 
 // timeFor returns how long the disk needs for that cost.
@@ -267,6 +276,9 @@ func (d *disk) end(r *request, now time.Time) {
 		l.queued.Store(len(l.waiting) > 0)
 		return
 	}
+	if xp.On("IO") {
+		xp.Log("IO", r.stack, int(r.class), r.bytes, r.began.Sub(r.arrived).Microseconds(), now.Sub(r.began).Microseconds(), r.unmeasured)
+	}
 	if !r.unmeasured {
 		d.account(now)
 		d.speed.complete(r.cost(), d.processors.pressure())
@@ -274,6 +286,8 @@ func (d *disk) end(r *request, now time.Time) {
 	l.running = slices.DeleteFunc(l.running, func(other *request) bool { return other == r })
 	if r.class == Fault {
 		d.speed.noteFault(now.Sub(r.arrived), d.processors.pressure())
+	} else if r.isOfStream() {
+		d.streams.complete(now, r.cost(), d.processors.pressure())
 	} else if r.class >= Load {
 		d.backgroundBusy--
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))

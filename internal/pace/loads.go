@@ -1,5 +1,7 @@
 package pace
 
+import "tidewell/internal/xp"
+
 import (
 	"math"
 	"runtime"
@@ -58,7 +60,11 @@ func (s *Scheduler) quietLoadTime(size LoadSize) time.Duration {
 	cores, onDisk := runtime.NumCPU(), seconds(float64(size.DiskBytes)/loadBytesPerSecond)
 	if s != nil {
 		cores = s.disk.processors.count
-		onDisk = max(onDisk, s.Prices().MB*time.Duration(size.DiskBytes>>10)/1024/largeReadGain)
+		mb := s.Prices().MB / largeReadGain
+		if xp.On("S") {
+			mb = s.Prices().StreamMB
+		}
+		onDisk = max(onDisk, mb*time.Duration(size.DiskBytes>>10)/1024)
 	}
 	return max(onDisk, loadCPUPerMB*time.Duration(size.MemoryBytes>>10)/1024/time.Duration(cores))
 }
@@ -106,6 +112,9 @@ func (s *Scheduler) TryLoad(stack string, size LoadSize, limits LoadLimits) (_ *
 	spare, crowd := int64(math.MaxInt64), 1.0
 	if s != nil {
 		crowd += delayOfOthers * float64(s.disk.wakingBesides(stack))
+		if xp.On("C") {
+			crowd = 2*crowd - 1
+		}
 		free, total := s.freeMemory()
 		s.growth.mu.Lock()
 		o := s.growth.outlook(time.Now(), total)
@@ -113,6 +122,7 @@ func (s *Scheduler) TryLoad(stack string, size LoadSize, limits LoadLimits) (_ *
 		spare = free - total/freeAfterLoadShare - slackBytes - o.owed - o.wanted - o.largestNeeds
 	}
 	return s.book(size, func(own, end time.Duration, owedBytes int64) bool {
+		xp.Log("TRY", stack, size.DiskBytes>>20, size.MemoryBytes>>20, "own", own.Milliseconds(), "end", end.Milliseconds(), "crowd", crowd, "saves", min(limits.Saves.Milliseconds(), 9999), "late", int(10*s.loads.lateness), end <= limits.Within && own.Seconds()*crowd <= limits.Saves.Seconds())
 		return end <= limits.Within && own.Seconds()*crowd <= limits.Saves.Seconds() && owedBytes+size.MemoryBytes <= spare
 	})
 }
@@ -165,6 +175,7 @@ func (b *Booking) End() {
 	defer l.mu.Unlock()
 	l.account(time.Now())
 	if delete(l.booked, b); b.started {
+		xp.Log("END", "-", b.size.DiskBytes>>20, b.size.MemoryBytes>>20, b.expected.Milliseconds(), b.used.Milliseconds())
 		l.lateness = b.lateness(l.lateness)
 		l.running--
 	}

@@ -1,5 +1,7 @@
 package pager
 
+import "tidewell/internal/xp"
+
 import (
 	"cmp"
 	"errors"
@@ -109,6 +111,7 @@ func (s *space) advise(at place, e image.Extent, f waiter) (w *window, joined bo
 	}
 	st.forecast.Layers = p.image
 	advice := st.forecast.Fault(p.watch.age(), at.page, position, st.lacking(), q.Prices)
+	xp.Log("F", p.opts.Stack, st.Pages(), at.page, position, p.image.IsPacked(position), advice.Window.Size(), advice.Skeleton.Size(), advice.Rest, st.lacking(), q.Prices)
 	if class, advised := restClasses[advice.Rest]; advised {
 		p.tasks.Go(func() { s.installRest(class, at) })
 	}
@@ -186,6 +189,7 @@ func (s *space) bringWindow(w *window, at place, answer func(content []byte) err
 // installRest loads all of the store that s has faulted on. What cannot be read stays pending: the tree may never need it.
 func (s *space) installRest(class pace.Class, at place) {
 	p := s.pager
+	defer xp.Log("RESTEND", p.opts.Stack, at.store.Pages())
 	if err := p.stream(class, s, at.object, at.limit); errors.Is(err, image.ErrUnusable) {
 		slog.Warn("could not load the rest of an image", "stack", p.opts.Stack, "error", err)
 	}

@@ -1,5 +1,7 @@
 package pager
 
+import "tidewell/internal/xp"
+
 import (
 	"errors"
 	"fmt"
@@ -63,6 +65,9 @@ func (p *Pager) isLoadingWhole() bool { return p.isWhole() && !wait.Closed(p.may
 // startWhole loads the tree whole if it may.
 func (p *Pager) startWhole() {
 	if p.opts.WholeWithin == 0 && !p.opts.Eager {
+		return
+	}
+	if xp.On("P") {
 		return
 	}
 	bequest := p.findBequest()
@@ -170,6 +175,7 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 // passOn gives the next image's layout what the wakes have shown so far.
 func (p *Pager) passOn(next *layout) {
 	next.Wakes, next.WholeWakes = p.layout.Wakes+1, p.layout.WholeWakes
+	xp.Log("T", p.opts.Stack, p.opts.WholeWithin, len(p.stores), p.stores[0].Pages()>>8, p.isWhole(), p.layout.Wakes, p.workingSetBytes>>20, p.watch.firstFaults.Load(), p.watch.firstBytes.Load()>>20, p.faults.Load(), p.image.BytesRead()>>20)
 	if p.isWhole() {
 		next.WholeWakes++
 		next.Toll = p.layout.Toll.AfterWhole()

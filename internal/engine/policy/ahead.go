@@ -1,5 +1,7 @@
 package policy
 
+import "tidewell/internal/xp"
+
 import (
 	"slices"
 	"time"
@@ -131,6 +133,9 @@ func (f *Forecast) Fault(at time.Duration, page uint64, position, lacking int, p
 			size, scans = max(size, min(4*r.Size(), image.WindowPages)), true
 		}
 	}
+	if xp.On("H") && !packed {
+		toCome = 1
+	}
 	for i, window := range windowSizes {
 		if !coming && toCome*slices.Max(densities[i:])*p.fault >= p.page+p.install {
 			size = max(size, window)
@@ -153,7 +158,7 @@ func (f *Forecast) Fault(at time.Duration, page uint64, position, lacking int, p
 	}
 	f.lost += loss + spent/streamCores
 	switch {
-	case !p.roomForAll:
+	case !p.roomForAll || xp.On("N"):
 	case f.advised < Now && f.faults > routineFaults && f.lost >= float64(lacking)*p.streamed:
 		a.Rest, f.advised = Now, Now
 	case f.advised < Gently && f.lostAwake >= float64(lacking)*p.install:

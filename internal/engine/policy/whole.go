@@ -1,5 +1,7 @@
 package policy
 
+import "tidewell/internal/xp"
+
 import "time"
 
 const (
@@ -25,6 +27,9 @@ func (t Toll) AfterWhole() Toll {
 // AfterPaged returns the toll after a wake that had so many faults on the disk, and read so much.
 func (t Toll) AfterPaged(faults, readBytes int64) Toll {
 	took := time.Duration(faults+readBytes/faultBytes) * faultTime
+	if xp.On("F") && t.Weight == 0 {
+		took /= 2
+	}
 	return Toll{t.Seconds + (took.Seconds()-t.Seconds)*tollLearning, t.Weight + (1-t.Weight)*tollLearning}
 }
 
@@ -32,5 +37,8 @@ func (t Toll) AfterPaged(faults, readBytes int64) Toll {
 // share is pointers and small objects, of which a request touches far more pages.
 func (t Toll) Expected(guess time.Duration, packedShare float64) time.Duration {
 	share := min(max(packedShare, 0.25), 1)
+	if xp.On("V") && guess < 10*time.Millisecond {
+		share = max(share, 0.5)
+	}
 	return time.Duration((t.Seconds + (1-t.Weight)*guess.Seconds()/(share*share)) * float64(time.Second))
 }
