@@ -8,7 +8,7 @@ for l in open(sys.argv[1]):
     b[-1].append((t,w))
 step=int(sys.argv[3])
 for b in sorted(out,key=len)[-int(sys.argv[2]):]:
-    print(int(b[0][1][3])>>8,'MB',len(b),'faults; ms:faults,packed,windows,lackingMB,page-price',end=' ')
+    print(int(b[0][1][3])>>8,'MB',len(b),'faults',end=' ')
     g=collections.defaultdict(list)
     for t,w in b:
         if w[1]=='F': g[int(t-b[0][0])//step*step].append(w)
