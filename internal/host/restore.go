@@ -1,5 +1,7 @@
 package host
 
+import "tidewell/internal/xp"
+
 import (
 	"context"
 	"errors"
@@ -169,6 +171,8 @@ func (h *Host) wholeWithin(name app.Part) time.Duration {
 		return 0
 	case name == app.Web:
 		return 100 * time.Millisecond
+	case xp.On("V"):
+		return 4 * time.Millisecond
 	}
 	return 15 * time.Millisecond
 }

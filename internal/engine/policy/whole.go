@@ -37,8 +37,5 @@ func (t Toll) AfterPaged(faults, readBytes int64) Toll {
 // share is pointers and small objects, of which a request touches far more pages.
 func (t Toll) Expected(guess time.Duration, packedShare float64) time.Duration {
 	share := min(max(packedShare, 0.25), 1)
-	if xp.On("V") && guess < 10*time.Millisecond {
-		share = max(share, 0.5)
-	}
 	return time.Duration((t.Seconds + (1-t.Weight)*guess.Seconds()/(share*share)) * float64(time.Second))
 }
