@@ -52,6 +52,9 @@ func PricesAt(node pace.Prices, waiting int, roomForAll bool) Prices {
 		pause: time.Duration(min(1/(1-node.Pressure), mostScarcity) * float64(BurstPause)),
 	}
 	p.streamed = p.page + p.install/max(streamCores*(1-node.Pressure), 1)
+	if xp.On("D") {
+		p.streamed += max(micros(node.StreamMB)*image.PageSize/(1<<20)-p.page, 0)
+	}
 	if xp.On("R") {
 		p.streamed = max(micros(node.StreamMB)*image.PageSize/(1<<20), p.install/max(streamCores*(1-node.Pressure), 1))
 	}
