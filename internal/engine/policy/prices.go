@@ -31,10 +31,11 @@ const (
 
 // Prices are what paging costs at present, in microseconds.
 type Prices struct {
-	fault      float64       // that waits for the disk once
-	page       float64       // to read one more page
-	install    float64       // to give the process one more page
-	streamed   float64       // for one page of a stream, which shares its work between the processors that are free
+	fault      float64 // that waits for the disk once
+	page       float64 // to read one more page
+	install    float64 // to give the process one more page
+	streamed   float64 // for one page of a stream, which shares its work between the processors that are free
+	rushed     float64
 	crowd      float64       // how many visitors wait for it; at least 1
 	pause      time.Duration // that ends a burst; a process that waits for a processor has not paused
 	free       int           // how many pages a read brings at no cost
@@ -52,6 +53,7 @@ func PricesAt(node pace.Prices, waiting int, roomForAll bool) Prices {
 		pause: time.Duration(min(1/(1-node.Pressure), mostScarcity) * float64(BurstPause)),
 	}
 	p.streamed = p.page + p.install/max(streamCores*(1-node.Pressure), 1)
+	p.rushed = max(micros(node.StreamMB)*image.PageSize/(1<<20), p.install/max(streamCores*(1-node.Pressure), 1))
 	if xp.On("D") {
 		p.streamed += max(micros(node.StreamMB)*image.PageSize/(1<<20)-p.page, 0)
 	}
@@ -62,4 +64,11 @@ func PricesAt(node pace.Prices, waiting int, roomForAll bool) Prices {
 		p.free = freePages
 	}
 	return p
+}
+
+func (p Prices) ofRest(pages int) float64 {
+	if !xp.On("Q") {
+		return float64(pages) * p.streamed
+	}
+	return min(float64(pages)*p.streamed, max(float64(pages)*p.rushed, 500_000))
 }
