@@ -170,7 +170,7 @@ func (h *Host) wholeWithin(name app.Part) time.Duration {
 	case name == app.Web:
 		return 100 * time.Millisecond
 	}
-	return 15 * time.Millisecond
+	return 4 * time.Millisecond
 }
 
 func (in *Instance) appVolume(p program) fdstate.Volume {
