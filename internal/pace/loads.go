@@ -18,8 +18,6 @@ const (
 	// loadsRemembered is how much work the measured slowness rests on. Half of it is forgotten in each slowMemory
 	// without a load, since nothing else would show that the node has recovered.
 	loadsRemembered = 100 * time.Millisecond
-	// delayOfOthers is the share of a load's time that each other wake loses, since it is half over on average.
-	delayOfOthers = 0.5
 	// A load that a wake could do without leaves this share of the node's memory free.
 	freeAfterLoadShare = 4
 )
@@ -101,11 +99,11 @@ func (s *Scheduler) BookLoad(size LoadSize) *Booking {
 }
 
 // TryLoad is BookLoad for one that a stack's wake can do without. It must end in time, cost less than it saves,
-// and leave ample memory beyond all promises. Its cost includes the time that it takes from other wakes.
+// and leave ample memory beyond all promises. Each other wake under way is taken to lose as much time by it.
 func (s *Scheduler) TryLoad(stack string, size LoadSize, limits LoadLimits) (_ *Booking, ok bool) {
 	spare, crowd := int64(math.MaxInt64), 1.0
 	if s != nil {
-		crowd += delayOfOthers * float64(s.disk.wakingBesides(stack))
+		crowd += float64(s.disk.wakingBesides(stack))
 		free, total := s.freeMemory()
 		s.growth.mu.Lock()
 		o := s.growth.outlook(time.Now(), total)
