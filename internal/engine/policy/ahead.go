@@ -131,6 +131,9 @@ func (f *Forecast) Fault(at time.Duration, page uint64, position, lacking int, p
 			size, scans = max(size, min(4*r.Size(), image.WindowPages)), true
 		}
 	}
+	if !packed { // opaque data is mostly the records that requests have drawn, and takes the disk longest
+		toCome = 1
+	}
 	for i, window := range windowSizes {
 		if !coming && toCome*slices.Max(densities[i:])*p.fault >= p.page+p.install {
 			size = max(size, window)
