@@ -1,6 +1,6 @@
 # Pricing loads and streams by large reads
 
-Topic: Memory. Why a collection can fault for three seconds without being streamed, and what whole loads cost on a capped disk; none of the changes tried is in. Stands: yes.
+Topic: Memory. Why a large heap can fault for three seconds without being streamed, and what whole loads cost on a capped disk; none of the changes tried is in. Stands: yes.
 
 **Problem.** Beside `193cba1`, [`slow-disk`'s median is 2.2 times as long](choosing-whole-loads.md), the p90 of `lone` and `burst` 1.4 to 1.5 times, and [`full-storm`'s slowest next request](../runs/storms-of-ff301f88.md) up to 2.8 s.
 
@@ -68,4 +68,4 @@ Five variants ran side by side, each with its three nodes on six cores, with [th
 ## What the slowest 1% still wait for
 
 Nothing has changed [there](../runs/storms-of-ff301f88.md#what-the-new-codes-slowest-wakes-wait-for): in `mixed-storm`, three fifths of their wait is the app's faults. Those are [mostly the requests' own records](skeleton.md#what-the-pages-are), in chains too short for Q.
-With R a collection of 2 GB still takes 1.8 to 2.7 s, though requests need not wait for all of it.
+With R the long chain in 2 GB still lasts 1.8 to 2.7 s, though requests need not wait for all of it.
