@@ -30,6 +30,7 @@ import (
 	"tidewell/examples"
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/capture/capturetest"
 	"tidewell/internal/host/applog"
 )
 
@@ -172,7 +173,7 @@ func (s *testStack) sleep() Sealed {
 func (s *testStack) context() context.Context {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	s.t.Cleanup(cancel)
-	return capture.WithFreezeTimeout(ctx, patience)
+	return capture.WithFreezeTimer(ctx, capturetest.WithCalmTimeout)
 }
 
 func (s *testStack) dialer(part app.Part) func(context.Context, string, string) (net.Conn, error) {

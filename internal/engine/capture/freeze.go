@@ -16,12 +16,15 @@ import (
 // freezeTimeout bounds how long part of a tree is stopped while the rest will not stop.
 const freezeTimeout = 2 * time.Second
 
-type timeoutKey struct{}
+type timerKey struct{}
 
-// WithFreezeTimeout replaces freezeTimeout in the freezes under the returned context. It is for tests,
-// which must tell a freeze that never ends from one that a busy machine has slowed.
-func WithFreezeTimeout(ctx context.Context, timeout time.Duration) context.Context {
-	return context.WithValue(ctx, timeoutKey{}, timeout)
+// FreezeTimer is like context.WithTimeoutCause.
+type FreezeTimer func(context.Context, time.Duration, error) (context.Context, context.CancelFunc)
+
+// WithFreezeTimer has timer count freezeTimeout in the freezes under the returned context. It is for tests,
+// which must tell a slow freeze from one that a busy machine has slowed.
+func WithFreezeTimer(ctx context.Context, timer FreezeTimer) context.Context {
+	return context.WithValue(ctx, timerKey{}, timer)
 }
 
 // ErrThawed is returned by a Save whose tree was thawed before it finished.
@@ -54,11 +57,11 @@ func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen,
 }
 
 func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Usage) (*Frozen, error) {
-	timeout, isSet := ctx.Value(timeoutKey{}).(time.Duration)
+	withTimeout, isSet := ctx.Value(timerKey{}).(FreezeTimer)
 	if !isSet {
-		timeout = freezeTimeout
+		withTimeout = context.WithTimeoutCause
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, timeout))
+	ctx, cancel := withTimeout(ctx, freezeTimeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout))
 	defer cancel()
 	transfersDue := time.Now().Add(transferPatience)
 	var first []int

@@ -129,9 +129,9 @@ func (p *Part) Ask(line string) string {
 	return p.Line()
 }
 
-// Patiently returns a context in which a freeze has as long as an answer has.
+// Patiently returns a context in which a busy machine does not count against a freeze.
 func (p *Part) Patiently() context.Context {
-	return capture.WithFreezeTimeout(p.t.Context(), answerTimeout)
+	return capture.WithFreezeTimer(p.t.Context(), WithCalmTimeout)
 }
 
 // Freeze stops the program.
