@@ -51,8 +51,8 @@ func figures(r *run) []string {
 		var took []time.Duration
 		for _, calls := range r.byStack {
 			for _, c := range wakes(calls, kind) {
-				if !r.entranceFailed(c) {
-					took = append(took, c.Waited())
+				if waited, exact := wakeTime(c); exact && !r.entranceFailed(c) {
+					took = append(took, waited)
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -81,10 +82,11 @@ func checkWakeTime(r *run, v *Verdict) {
 	var late []*history.Call
 	for _, calls := range r.byStack {
 		for _, c := range wakes(calls, "image") {
-			if r.disturbed(c.Span) {
+			waited, exact := wakeTime(c)
+			if r.disturbed(c.Span) || !exact && waited <= limit {
 				continue
 			}
-			if took = append(took, c.Waited()); c.Waited() > limit {
+			if took = append(took, waited); waited > limit {
 				late = append(late, c)
 			}
 		}
@@ -96,6 +98,20 @@ func checkWakeTime(r *run, v *Verdict) {
 	for i := 0; !withinP99(len(late), len(took)) && i < len(late); i++ {
 		v.violate("%s%s: %s", describe(late[i]), r.pressure(late[i].Span), late[i].Timing)
 	}
+}
+
+var restoreMillis = regexp.MustCompile(`;dur=([0-9.]+);desc="image"`)
+
+// wakeTime returns how long a call waited for its wake. An upload goes on meanwhile, so it gives only a lower bound.
+func wakeTime(c *history.Call) (waited time.Duration, exact bool) {
+	if waited = c.Waited(); c.UploadTime == 0 {
+		return waited, true
+	}
+	for _, part := range restoreMillis.FindAllStringSubmatch(c.Timing, -1) {
+		restore, _ := time.ParseDuration(part[1] + "ms")
+		waited = max(waited, restore)
+	}
+	return waited, false
 }
 
 func withinP99(late, all int) bool { return late <= all/100 }

@@ -60,6 +60,20 @@ func (s *script) wakeBySlowRequest(longer time.Duration) {
 	c.End = s.pass(c.Lasts + longer).End
 }
 
+// wakeByUpload sends a body for 3 s, during which the app is restored.
+func (s *script) wakeByUpload(restoreMillis string) {
+	c := s.call(witness.CacheRead)
+	c.Wake, c.UploadTime, c.Timing = "image", 3*time.Second, "web;dur="+restoreMillis+`;desc="image"`
+	c.End = s.pass(c.UploadTime).End
+}
+
+func (s *script) wakeLateAmongUploads() {
+	for range 100 {
+		s.wakeByUpload("77.0")
+	}
+	s.wakeBySlowRequest(600 * time.Millisecond)
+}
+
 func (s *script) holdImage(d time.Duration) {
 	s.Looks = append(s.Looks, &history.Look{At: s.now.Add(d), Held: []history.Held{{Since: s.now}}})
 }
@@ -128,6 +142,9 @@ func TestEachViolationOfAVariedLoadIsReported(t *testing.T) {
 		"a request that a resumed node left": {func(s *script) { s.silenceAfterPause(33 * time.Second) }, check.Ends},
 		"a quick wake by a slow request":     {func(s *script) { s.wakeBySlowRequest(100 * time.Millisecond) }, ""},
 		"a late wake by a slow request":      {func(s *script) { s.wakeBySlowRequest(600 * time.Millisecond) }, check.WakeTime},
+		"a quick wake by an upload":          {func(s *script) { s.wakeByUpload("77.0") }, ""},
+		"a late wake by an upload":           {func(s *script) { s.wakeByUpload("2000.0") }, check.WakeTime},
+		"a late wake among uploads":          {(*script).wakeLateAmongUploads, check.WakeTime},
 		"an image that is being copied":      {func(s *script) { s.holdImage(time.Second) }, ""},
 		"an image that stays open":           {func(s *script) { s.holdImage(time.Minute) }, check.LetGo},
 	} {
