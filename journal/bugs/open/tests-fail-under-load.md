@@ -71,7 +71,8 @@ A node gives such a freeze up, so that an app is not held half stopped, and trie
 |---|---|
 | Count only the polls' own pauses towards the 2 s | An app on a starved node would be held for longer |
 | Let the tests try again, as a node does | A freeze that hangs now and then would pass |
-| Give a test's freeze a minute | Chosen. One that hangs still fails. One of 2 to 60 s no longer does |
+| Give a test's freeze a minute (`e6330a71`) | One of 2 to 60 s would pass even on an idle machine |
+| Count only calm time towards the 2 s, for up to a minute | Chosen, after [a second reading](../../runs/second-reading.md) |
 
 `TestAFreezeThatCannotFinishIsAbandoned` and all tests of real nodes keep the 2 s.
 

@@ -1,0 +1,43 @@
+# Two loosened checks, found by a second reading
+
+Topic: Tests and measurements. Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine.
+
+A model that wrote none of the changes read them. It ran only the tests of its own two mends.
+
+## Looser, and mended
+
+**A freeze had a minute, where it had 2 s** (`e6330a71`). The 2 s are back, but count only tenths of a second with under 2% of pressure and steal together. The minute stays as the outer bound.
+So on a calm machine the limit is the old one. On a busy one, or a kernel without pressure figures, a freeze of 2 to 60 s still passes.
+Taking the stalled time off was rejected: pressure is a mean over the cores, and read only 58% at a load of 218. So was counting the tracer's polls, which go on while a tracee starves.
+
+**An upload could hide a late wake** (`b950ba8c`). Taking a slow request's own time off is right, since that follows the wake. But an upload goes on during it, so a wake of 2 s under an upload of 3 s counted as one of 0 s, and widened the p99's allowance.
+An upload now counts only if it was late, by the client's clock or by a restore in `Server-Timing`, and is left out of the figures. Two new cases fail without that.
+
+## The other tests
+
+| Change | Verdict |
+|---|---|
+| `b93472cf`: scripts of known bugs | Stricter. All ten passed with either verdict; five now need one, and five skip where they passed. The two changed workloads must now show their bugs. Lost: no script times a wake with large shared memory |
+| `784cd0ab`: timers | Accepted. Stricter while saves and wakes take under 1 s. If they take over 2 s, an uncounted sleep can pass |
+| `784cd0ab`: `system_v` | Accepted. A segment that never goes still fails, after a minute |
+| `-parallel` in the Makefile, `f3049069`, `5ca85920`: fewer tests at once | No test's own load, limit or seed changed. Lost: the chance load of neighbours, which has found faults |
+| `a0ed67ce`: `WaitDelay` | Accepted. It bounds only the wait for a verb's pipes |
+| `91288557`: model tests on tmpfs | As strict: they lose no power |
+| `d3cc86bd`, `1f904467`, `e8022cbb`: buffers, parallel tests | The same cases. Grown memory is cleared, and the shared filler is checked |
+| `5dd0c040`: `FuzzDetect` | Accepted. No disk holds the paths that it leaves out |
+| `e8aef2a8`, `25f2d2d2`, `cbde7c4d` | Stricter: a route is back, a skip has gone, forks are added |
+| `60eb8ae9`: a packet behind a reset | The new tests require both, in order. Not compared with the script that they stand in for |
+| `lab/machine/cpu.go`, `lab/replay`, `b1e0137c` | A loop moved, an argument and a method were added. No check changed |
+
+## Product code
+
+No loss, wrong answer, data race or hang was found. What was suspected:
+
+| Change | Why it holds |
+|---|---|
+| `94063878`: a refusal is remembered | It is about nodes' addresses, not domains. It can only refuse, for a second, and each handshake still checks the node |
+| `74330146`: logs are read into pooled buffers | The decoder copies entries, and each user of the pool resets its buffer |
+| `112ede70`: a node listens first | Nothing is written to its folder before the lock, and a failed listen is tried again after it |
+| `8795535d`, `226f7a0d`: shards' jobs | Only the loop touches the shared map, and each job is planned afresh at its turn |
+| `dd70d391`: a release's mounts | Each copy is closed once, as its cell leaves |
+| `2a699d0e`: namesakes in the archive | A damaged link's date cannot overrule the roster |
