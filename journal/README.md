@@ -139,6 +139,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
+| Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
