@@ -82,6 +82,7 @@ type disk struct {
 	timerAt        time.Time // zero unless it is set
 
 	speed      speed
+	streams    streamSpeed
 	processors processors
 }
 
@@ -190,6 +191,9 @@ func (d *disk) grantIn(l *lane, now time.Time) {
 func (d *disk) start(l *lane, r *request, now time.Time) {
 	d.account(now)
 	l.running, r.began = append(l.running, r), now
+	if r.isOfStream() {
+		d.streams.start(now)
+	}
 	if r.class >= Load {
 		d.backgroundBusy++
 	} else {
@@ -228,7 +232,10 @@ func (d *disk) account(now time.Time) {
 	if now.Before(d.speed.accountedAt) { // it was posted
 		return
 	}
-	d.speed.account(now, len(d.faults.running)+len(d.bulk.running) > 0, d.processors.pressure())
+	busy := d.speed.account(now, len(d.faults.running)+len(d.bulk.running) > 0, d.processors.pressure())
+	if d.streams.running > 0 {
+		d.streams.busySeconds += busy.Seconds()
+	}
 }
 
 // timeFor returns how long the disk needs for that cost.
@@ -274,6 +281,8 @@ func (d *disk) end(r *request, now time.Time) {
 	l.running = slices.DeleteFunc(l.running, func(other *request) bool { return other == r })
 	if r.class == Fault {
 		d.speed.noteFault(now.Sub(r.arrived), d.processors.pressure())
+	} else if r.isOfStream() {
+		d.streams.complete(now, r.cost(), d.processors.pressure())
 	} else if r.class >= Load {
 		d.backgroundBusy--
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))

@@ -13,8 +13,8 @@ import (
 const (
 	// loadCPUPerMB is what unpacking, checking and placing take on a quiet machine.
 	loadCPUPerMB = 600 * time.Microsecond
-	// Large reads reach loadBytesPerSecond on a good disk, and up to largeReadGain times the speed of a disk's usual mix.
-	loadBytesPerSecond, largeReadGain = 2.5e9, 4
+	// Large reads reach loadBytesPerSecond on a good disk.
+	loadBytesPerSecond = 2.5e9
 	// loadsRemembered is how much work the measured slowness rests on. Half of it is forgotten in each slowMemory
 	// without a load, since nothing else would show that the node has recovered.
 	loadsRemembered = 100 * time.Millisecond
@@ -58,7 +58,7 @@ func (s *Scheduler) quietLoadTime(size LoadSize) time.Duration {
 	cores, onDisk := runtime.NumCPU(), seconds(float64(size.DiskBytes)/loadBytesPerSecond)
 	if s != nil {
 		cores = s.disk.processors.count
-		onDisk = max(onDisk, s.Prices().MB*time.Duration(size.DiskBytes>>10)/1024/largeReadGain)
+		onDisk = max(onDisk, s.Prices().StreamMB*time.Duration(size.DiskBytes>>10)/1024)
 	}
 	return max(onDisk, loadCPUPerMB*time.Duration(size.MemoryBytes>>10)/1024/time.Duration(cores))
 }

@@ -64,6 +64,31 @@ func TestALoadMustSaveMoreThanItTakesFromAllWakes(t *testing.T) {
 	})
 }
 
+func TestALoadIsPricedByWhatLargeReadsHaveTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const within = 100 * time.Millisecond
+		s := nodeForLoads(4 << 30)
+		read := func(class Class, count, bytes, bytesPerSecond int) {
+			d := &fakeDisk{scheduler: s, bytesPerSecond: bytesPerSecond}
+			for range count {
+				d.do(t.Context(), class, "a", bytes)
+			}
+		}
+		fits := func() bool {
+			b, ok := s.TryLoad("a", heapOfObjects, LoadLimits{Within: within, Saves: time.Hour})
+			b.End()
+			return ok
+		}
+		read(WorkingSet, 100, megabyte/2, 2e9)
+		require.True(t, fits())
+		read(WorkingSet, 100, megabyte/2, 250e6)
+		read(Fault, 2000, 4096, 40e6)
+		require.False(t, fits(), "large reads have met a cap, though faults are quick")
+		time.Sleep(2 * streamMemory)
+		require.True(t, fits())
+	})
+}
+
 func TestLoadsAndPromisesCountEachOthersMemory(t *testing.T) {
 	s := nodeForLoads(2 << 30)
 	require.True(t, s.PromiseMemory("other", 400<<20))

@@ -43,9 +43,9 @@ func (s *speed) timeFor(cost float64) time.Duration {
 
 // account adds the time since the last change, if the disk had work. While the processors are short,
 // a brief silence is theirs rather than the disk's; complete then counts a good disk's time in its place.
-func (s *speed) account(now time.Time, busy bool, pressure float64) {
+func (s *speed) account(now time.Time, busy bool, pressure float64) (added time.Duration) {
 	if busy {
-		added := ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
+		added = ownTime(now.Sub(s.silentSince), pressure) - ownTime(s.accountedAt.Sub(s.silentSince), pressure)
 		s.busySeconds, s.workedAt = s.busySeconds+added.Seconds(), now
 		if now.Sub(s.silentSince) >= stallTime {
 			s.stalledAt = now
@@ -57,6 +57,7 @@ func (s *speed) account(now time.Time, busy bool, pressure float64) {
 		s.silentSince = now
 	}
 	s.accountedAt = now
+	return added
 }
 
 func (s *speed) complete(cost, pressure float64) {
@@ -86,18 +87,23 @@ type Prices struct {
 	Request time.Duration
 	// MB is the time for one more MB in a read: the disk's, and the processors' as far as they are short.
 	MB time.Duration
+	// StreamMB is the disk's time for an MB of a load, whose reads come many at once.
+	StreamMB time.Duration
 	// Pressure is the share of the time, from 0 to 1, in which threads wait for a processor.
 	Pressure float64
 }
 
 // Prices returns the present prices. It is cheap enough to ask at every fault.
 func (s *Scheduler) Prices() Prices {
-	known, pressure := guessedSpeed(), 0.0
+	known, streams, pressure := guessedSpeed(), streamSpeed{}, 0.0
 	if s != nil {
 		s.disk.mu.Lock()
-		known = s.disk.speed
+		known, streams = s.disk.speed, s.disk.streams
 		s.disk.mu.Unlock()
 		pressure = s.disk.processors.pressure()
 	}
-	return Prices{seconds(known.faultSeconds), known.timeFor(requestOverheadBytes), known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), pressure}
+	return Prices{
+		Fault: seconds(known.faultSeconds), Request: known.timeFor(requestOverheadBytes), Pressure: pressure,
+		MB: known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), StreamMB: streams.timeFor(1<<20, time.Now()),
+	}
 }
