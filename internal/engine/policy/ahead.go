@@ -154,7 +154,7 @@ func (f *Forecast) Fault(at time.Duration, page uint64, position, lacking int, p
 	f.lost += loss + spent/streamCores
 	switch {
 	case !p.roomForAll:
-	case f.advised < Now && f.faults > routineFaults && f.lost >= float64(lacking)*p.streamed:
+	case f.advised < Now && f.faults > routineFaults && f.lost >= p.ofRest(lacking):
 		a.Rest, f.advised = Now, Now
 	case f.advised < Gently && f.lostAwake >= float64(lacking)*p.install:
 		a.Rest, f.advised = Gently, Gently

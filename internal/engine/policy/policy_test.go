@@ -77,6 +77,12 @@ func TestGoingThroughTheHeapEndsInStreamingIt(t *testing.T) {
 	}
 }
 
+func TestALongChainIsStreamedThoughItsReadsMakePagesLookDear(t *testing.T) {
+	prices := PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 130 * time.Microsecond, MB: 2 * time.Millisecond, StreamMB: 400 * time.Microsecond}, 1, true)
+	require.Equal(t, heapPages, follow(prices, time.Millisecond, scattered(3000, heapPages)).installed)
+	require.Less(t, follow(prices, time.Millisecond, scattered(1400, heapPages)).installed, heapPages/10, "a page load")
+}
+
 func TestAFullDiskIsAskedForMoreInEachRead(t *testing.T) {
 	const touched = 60
 	require.GreaterOrEqual(t, follow(slowDisk, time.Millisecond, scattered(touched, heapPages)).installed, touched*freePages)

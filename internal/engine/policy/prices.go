@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"tidewell/internal/engine/image"
@@ -16,6 +17,8 @@ const (
 	streamCores = 4
 	// largeReadGain is how much cheaper a page is with many reads under way. The node takes its price from all reads, and a chain has one.
 	largeReadGain = 4
+	// longChainMicros of faults are more than a visitor's requests take for their own data.
+	longChainMicros = 500_000
 	// latencyMicros is how long a read takes beyond the disk's own time for it, when nothing is in its way.
 	latencyMicros = 150
 	// mostScarcity bounds how much longer a pause must be when the processors are short.
@@ -33,6 +36,7 @@ type Prices struct {
 	page       float64       // to read one more page
 	install    float64       // to give the process one more page
 	streamed   float64       // for one page of a stream, which shares its work between the processors that are free
+	rushed     float64       // the same with no regard for other stacks: what the disk or the processors take for it
 	crowd      float64       // how many visitors wait for it; at least 1
 	pause      time.Duration // that ends a burst; a process that waits for a processor has not paused
 	free       int           // how many pages a read brings at no cost
@@ -42,16 +46,24 @@ type Prices struct {
 // PricesAt returns the prices on a node, for a process that so many requests wait for, and that may or may not be given all its pages.
 func PricesAt(node pace.Prices, waiting int, roomForAll bool) Prices {
 	micros := func(d time.Duration) float64 { return d.Seconds() * 1e6 }
+	perPage := func(mb time.Duration) float64 { return micros(mb) * image.PageSize / (1 << 20) }
 	// A fault's time in the disk's queue is left out: reading more would only make that longer.
 	read := min(micros(node.Fault), latencyMicros+micros(node.Request))
 	p := Prices{
-		fault: handOverMicros + read, page: micros(node.MB) * image.PageSize / (1 << 20), install: installMicros,
+		fault: handOverMicros + read, page: perPage(node.MB), install: installMicros,
 		crowd: max(float64(waiting)/pageLoadRequests, 1), roomForAll: roomForAll,
 		pause: time.Duration(min(1/(1-node.Pressure), mostScarcity) * float64(BurstPause)),
 	}
-	p.streamed = p.page + p.install/max(streamCores*(1-node.Pressure), 1)
+	shared := p.install / max(streamCores*(1-node.Pressure), 1)
+	p.streamed, p.rushed = p.page+shared, max(perPage(cmp.Or(node.StreamMB, node.MB)), shared)
 	if micros(node.Fault) > fullQueue*read {
 		p.free = freePages
 	}
 	return p
+}
+
+// ofRest returns what a burst must have lost before so many pages are streamed. A long chain's own small reads
+// make a page look ever dearer, so it would never get there at that price. See journal/design/pricing-streams.md.
+func (p Prices) ofRest(pages int) float64 {
+	return min(float64(pages)*p.streamed, max(float64(pages)*p.rushed, longChainMicros))
 }
