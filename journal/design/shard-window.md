@@ -31,7 +31,7 @@ Its cost, by reading: two jobs that hang on a node which still answers can now h
 |---|---|---|
 | A voter missed the change by which its leader removed itself. The others reported that they were led for the 30 s that they stayed loaded, so nobody was elected | That report is ignored if all members answer and one has missed a change | `TestRepairLeavesATenthOfADisk` on 0.8 cores took over 40 s in 4 runs of 15, and now at most 25 s in 16 |
 | Messages to a wiped node's old ID made a handshake with its successor as often as every 20 ms | The refusal stands for a second | With the queue, the wiped disks' test took 20 s of CPU time, from 28 |
-| A drain's listing had 64 shards elect at once, and timed out | 16 at a time. A second try of all 64 (`388ae1d4`) failed 5 of 5 on 0.3 cores | On 0.45 cores 4 of 4 passed, against 3 of 4, in a median of 50 s against 73. It costs such a listing three more round trips |
+| A drain's listing had 64 shards elect at once, and timed out | Every listing asks 16 at a time, and a drain tries twice. A second try alone (`388ae1d4`) failed 5 of 5 on 0.3 cores | On 0.45 cores 4 of 4 passed, against 3 of 4, in a median of 50 s against 73. It costs a listing three more round trips, and up to four times the wait for shards that are up but do not answer |
 | Each voter of each shard found out for itself that a node was full | One shard's refusal counts for all | `TestADrainPassesOverAFullNode`: about 25 s before, 65 s with the window alone, 13 s now |
 | One broken connection ended the wait for a drain | The poll is repeated once | Seen once |
 | In CI a full node had no room for 10 s. Its reserve waited for a scan | It is spent as the drain begins | By reading; not reproduced |
@@ -42,4 +42,5 @@ The tests also run two clusters at once on 32 cores, not three. Their limits and
 
 - The timers still ignore the round trip. That is the root, but they are on the path of every wake.
 - `Core.Status` judges "just heard from a leader" by the time of the replica's last step. A true clock would also depose a stalled home sooner, which needs the fault tests first.
-- A listing that accepts gaps still asks all shards at once. Before the last three changes to elections, listings and polls, the whole package on 0.6 cores failed 2 and 4 tests of 38, two of them for that reason.
+- Enough starvation still fails tests. With the window but without the changes to elections, listings and polls, the whole package on 0.6 cores failed 2 and 4 tests of 38.
+  At up to 54% steal the old code failed 5 of the 22 tests that it reached. The new failed one test in each of two runs, both in listings, and only then got the limit for all listings and the second try.

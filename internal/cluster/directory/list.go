@@ -92,9 +92,7 @@ func (d *Directory) list(ctx context.Context, prefix, after string, limit int, g
 		share := min((limit-len(entries))/Shards*3/2+8, maxScanEntries)
 		var replies [Shards]reply
 		calls, ctx := errgroup.WithContext(ctx)
-		if gaps == nil { // else the waits for shards without a quorum would add up
-			calls.SetLimit(listedAtOnce)
-		}
+		calls.SetLimit(listedAtOnce)
 		for shard := range Shard(Shards) {
 			calls.Go(func() (err error) {
 				req := request{Shard: shard, Scan: &scan{prefix, after, share}}

@@ -32,6 +32,9 @@ func (r *Repairer) retire(ctx context.Context, id peer.ID, report func(Progress)
 	// Shards go first, as only the directory knows the stacks that have no replica up.
 	for _, find := range []func(context.Context, peer.ID) (map[group.ID]group.Members, error){r.shardsOn, r.stacksOn} {
 		left, err := find(ctx, id)
+		if errors.Is(err, directory.ErrSlow) && ctx.Err() == nil { // the shards that have answered need no election now
+			left, err = find(ctx, id)
+		}
 		if err != nil {
 			return false, fmt.Errorf("%w, as its apps cannot be listed: %w", ErrStillNeeded, err)
 		}
