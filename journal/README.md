@@ -68,6 +68,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
 | Saving and waking processes | [time-asleep](design/time-asleep.md) | The monotonic clock counts a sleep; children resume first, and the first request waits for the timers that fell due. Stands: yes. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
+| Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
@@ -136,6 +137,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
+| Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
