@@ -48,6 +48,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have replaced the shelf. |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
+| Memory | [pricing-streams](design/pricing-streams.md) | Why a large heap can fault for three seconds without being streamed, and what whole loads cost on a capped disk; none of the changes tried is in. Stands: yes. |
 | Memory | [skeleton](design/skeleton.md) | What the chains in heaps of 512 MB to 2 GB are made of; pages that pack are bought by ranges, and an allocator's chunks whole. Stands: yes. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
 | Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
@@ -140,6 +141,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
+| Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
