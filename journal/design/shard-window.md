@@ -34,6 +34,7 @@ Its cost, by reading: two jobs that hang on a node which still answers can now h
 | A drain's listing had 64 shards elect at once, and timed out | Every listing asks 16 at a time, and a drain tries twice. A second try alone (`388ae1d4`) failed 5 of 5 on 0.3 cores | On 0.45 cores 4 of 4 passed, against 3 of 4, in a median of 50 s against 73. It costs a listing three more round trips, and up to four times the wait for shards that are up but do not answer |
 | Each voter of each shard found out for itself that a node was full | One shard's refusal counts for all | `TestADrainPassesOverAFullNode`: about 25 s before, 65 s with the window alone, 13 s now |
 | One broken connection ended the wait for a drain | The poll is repeated once | Seen once |
+| A recovery reported failure after its salvage, once. By reading, it had paired the group with a node that had died since its last probe | The partner is pinged first | Not reproduced in 182 runs |
 | In CI a full node had no room for 10 s. Its reserve waited for a scan | It is spent as the drain begins | By reading; not reproduced |
 
 The tests also run two clusters at once on 32 cores, not three. Their limits and loads are unchanged.

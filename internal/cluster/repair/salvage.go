@@ -149,7 +149,13 @@ func (r *Repairer) serveConcede(_ context.Context, _ peer.ID, id group.ID) (stru
 // partner returns the node that is to have a recovered group's second copy, or zero.
 func (r *Repairer) partner() peer.ID {
 	self := []member.Node{r.Members.Self()}
-	partner, _ := recruit(self, self, new(note).willing(voters{kept: self}, placement.ByLoad(r.Members.Neighbours())))
+	candidates := new(note).willing(voters{kept: self}, placement.ByLoad(r.Members.Neighbours()))
+	partner, _ := recruit(self, self, candidates)
+	ctx, cancel := context.WithTimeout(r.ctx, r.Tick)
+	defer cancel()
+	if next, ok := recruit(self, self, without(candidates, partner.ID)); ok && r.Members.Peers.Ping(ctx, partner.ID) != nil {
+		return next.ID // the best may have died since its last probe
+	}
 	return partner.ID
 }
 
