@@ -1,0 +1,16 @@
+# A response that waited for a wake can lack its `Tidewell-Wake` header
+
+Status: open. Rank C.
+
+**Seen** twice, in [the long tests](../../runs/long-tests.md), at loads of 150 to 300 on 32 cores. A stack that had been asleep answered rightly, with its memory, but without the header. The benchmark counts that as a miss.
+
+**Cause.** It is not known for those runs. The home reports only parts that came up after the request's arrival, which it takes to be now less `Ask.Waited`.
+So the header is lost if one ask begins the wake, and the one that answers comes after its end, with too short a wait. By reading, `Waited` leaves out:
+
+- the time in `Manager.search`, which passes the same ask on after an earlier try, such as an offer to the standby, has seemed to fail. This is the likeliest;
+- an ask's time on its way, after a herald or a hedged ask has begun the wake;
+- the look-up of the name, during which an app's own domain is heralded.
+
+**Why it was left.** `Waited` also decides when a slow home gives way, so a change needs the storms measured again.
+
+**Test.** None shows it at will. `TestRealAppsSleepOnTheirOwnTimers` and `TestAStormAfterAPackageUpdateIsWarm` fail when it happens.
