@@ -24,8 +24,11 @@ var errTreeChanged = errors.New("the tree changed")
 // before that is taken as its lasting state, and not as an exit in progress.
 const leaderlessPatience = 500 * time.Millisecond
 
-// stragglerPatience is how long an abandoned freeze waits for a thread that needs only a processor to stop.
+// stragglerPatience is how long an abandoned freeze waits for a thread that is blocked on its way to a stop.
 const stragglerPatience = 150 * time.Millisecond
+
+// starvedPatience is that for one that needs only a processor.
+const starvedPatience = 5 * time.Second
 
 // tracedProcess is a stopped process or a zombie. Its ids are the node's.
 type tracedProcess struct {
@@ -297,13 +300,23 @@ func (s *stopper) release() {
 	for _, p := range s.byPID {
 		held = append(held, p.threads...)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stragglerPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), starvedPatience)
 	defer cancel()
+	began := time.Now()
 	for pause := newBackoff(ctx, s.init); !wait.Closed(s.init.Dying()); {
 		if held = slices.DeleteFunc(held, s.letGo); len(held) == 0 || pause.wait() != nil {
 			return
 		}
+		if time.Since(began) > stragglerPatience && !slices.ContainsFunc(held, (*tracee).isAboutToStop) {
+			return
+		}
 	}
+}
+
+// isAboutToStop reports whether an interrupted thread is runnable, or has stopped since the last poll.
+func (t *tracee) isAboutToStop() bool {
+	status, err := proc.Status(t.tid)
+	return err == nil && (strings.HasPrefix(status.Text("State"), "R") || strings.HasPrefix(status.Text("State"), "t"))
 }
 
 // letGo reports whether the thread is detached or dead. A request fails only for a dead thread.

@@ -82,5 +82,20 @@ It now allows the time that its saves and wakes took. With the sleep left out of
 **`system_v`: the test was wrong.** It expected a removed segment to be gone at its last detach. But whoever looks at a child's memory as it exits, as the pager does, keeps its attachments for a moment.
 With no Tidewell at all, the segment outlived the detach in 24 rounds of 300 beside a reader of the child's `smaps`, and in none without. The test now waits for it to go, and fails if a wake forgets the removal.
 
+**`TestAFreezeFailsNoCallWheneverItIsGivenUp`: the product was wrong.** In one run, 27 of the program's calls were cut short. A freeze that is given up waited only 150 ms for the threads that it had interrupted, to mend their calls.
+It now waits up to 5 s while one of them needs only a processor. The others run meanwhile, but the freeze's caller waits. A thread that is blocked for longer than the 150 ms can still see `EINTR`.
+With the 150 ms set to nothing, to stand for a starved machine, the unchanged test failed 5 runs of 5 before, and none of 5 after.
+
 **Open: `TestHomeRefusals/relayed` failed once,** when a connection by way of the relay was not made before the request's deadline. It did not recur in over 2,000 runs, of which the slowest took 1.1 s.
 Most tests of the proxy use real sockets and its real deadline, so a stall of a few seconds fails them. They are unchanged.
+
+## What the slow packages cost
+
+| Change | Gain |
+|---|---|
+| `store/volume`: a diff's buffer fits its blocks, a test reuses its own, and three model tests use no disk | Allocations fell from 33 to 23 GB. No gain in time is shown: under the race detector on a quiet machine, all runs before and after passed our cut-off of 75 s |
+| `store/group`: the simulated disk grows a file once | Allocations fell from 8.2 to 6.7 GB |
+| With that, its tests run side by side | 65, 70 and 75 s under the race detector, where three runs before were cut off at 75 s. Two thirds of the processor time is the kernel's |
+
+About half of the volume's slowest test is the race detector's checks of reads, chiefly in walks of nearly empty pages. We left that code alone.
+`make test-quick` took 124 s in one run on 32 otherwise idle cores, with its packages compiled. `lab/sim` took 106 s of it, `cluster` 84 and `host` 66.
