@@ -56,3 +56,8 @@ Five tests failed, and each passed in one later run at a load of about 180. Only
 | `TestAWholeLoadThatMeetsDamageWithoutAStandbyCostsNoBoot` | Its first deploy took over a minute, while other clusters stalled too |
 
 `TestThrottledDiskOnTheHome` took 9.8 s of its 10, and in another run 5.4 s, of which the home waits 4 on purpose. `TestSlowDiskOnTheHome` took 6.8 s, and `TestReadsThatHangOnTheHome` 5.8 and 6.2 s.
+
+## The simulation
+
+All 10,000 seeds passed at `ab82834d`, at the first try: 4,000 of `TestPlannedSteps`, 2,000 of `TestPlannedStepsUnderFaults` and 4,000 of `TestLifeCycle`, each from seed 200001.
+They ran in batches of 250, in the ordinary build with one thread. None was replayed.
