@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine.
 
-A model that wrote none of the changes read them. It ran only the tests of its own two mends.
+A model that wrote none of the changes read them, from `ab82834d` to `ce700cc6`. It ran only the tests of its own two mends, `006348c2` and `e227f980`, which have had no second reader.
 
 ## Looser, and mended
 
@@ -17,7 +17,7 @@ An upload now counts only if it was late, by the client's clock or by a restore 
 
 | Change | Verdict |
 |---|---|
-| `b93472cf`: scripts of known bugs | Stricter. All ten passed with either verdict; five now need one, and five skip where they passed. The two changed workloads must now show their bugs. Lost: no script times a wake with large shared memory |
+| `b93472cf`: scripts of known bugs | Stricter. Nine passed with either verdict. Five now need one; four, and a new one, skip if their bug does not show. The two changed workloads must now show their bugs. Lost: no script times a wake with large shared memory |
 | `784cd0ab`: timers | Accepted. Stricter while saves and wakes take under 1 s. If they take over 2 s, an uncounted sleep can pass |
 | `784cd0ab`: `system_v` | Accepted. A segment that never goes still fails, after a minute |
 | `-parallel` in the Makefile, `f3049069`, `5ca85920`: fewer tests at once | No test's own load, limit or seed changed. Lost: the chance load of neighbours, which has found faults |
@@ -26,12 +26,12 @@ An upload now counts only if it was late, by the client's clock or by a restore 
 | `d3cc86bd`, `1f904467`, `e8022cbb`: buffers, parallel tests | The same cases. Grown memory is cleared, and the shared filler is checked |
 | `5dd0c040`: `FuzzDetect` | Accepted. No disk holds the paths that it leaves out |
 | `e8aef2a8`, `25f2d2d2`, `cbde7c4d` | Stricter: a route is back, a skip has gone, forks are added |
-| `60eb8ae9`: a packet behind a reset | The new tests require both, in order. Not compared with the script that they stand in for |
+| `60eb8ae9`: a packet behind a reset | Stricter about the error and the packet. **Not as strict** about memory: the old script wants it kept with the reset unread, which [a decision](../bugs/fixed/reset-socket-fails-save.md) gave up |
 | `lab/machine/cpu.go`, `lab/replay`, `b1e0137c` | A loop moved, an argument and a method were added. No check changed |
 
 ## Product code
 
-No loss, wrong answer, data race or hang was found. What was suspected:
+No loss, wrong answer, data race or hang was found. The main suspicions were:
 
 | Change | Why it holds |
 |---|---|
@@ -41,3 +41,7 @@ No loss, wrong answer, data race or hang was found. What was suspected:
 | `8795535d`, `226f7a0d`: shards' jobs | Only the loop touches the shared map, and each job is planned afresh at its turn |
 | `dd70d391`: a release's mounts | Each copy is closed once, as its cell leaves |
 | `2a699d0e`: namesakes in the archive | A damaged link's date cannot overrule the roster |
+| `00c13ee3`: a site is told without the log's lock | The step that it skips changes no release |
+| `9be03a9e`: an earlier nudge | It only starts an election |
+| `ed96372d`, `2353a8d5`: longer waits | Both are bounded: 28 s for a partial listing, where it was 7, and 5 s for an abandoned freeze, where it was 0.15 |
+| `18d469cd`: a recovery pings its partner | Only the choice changes. But a slow partner gives way to one that is not pinged, and no test covers it |
