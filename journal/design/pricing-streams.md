@@ -1,10 +1,10 @@
 # Pricing loads and streams by large reads
 
-Topic: Memory. Why a large heap can fault for three seconds without being streamed, and what whole loads cost on a capped disk; none of the changes tried is in. Stands: yes.
+Topic: Memory. Why a large heap can fault for three seconds without being streamed, and what whole loads cost on a capped disk; two of the changes tried are in. Stands: yes.
 
 **Problem.** Beside `193cba1`, [`slow-disk`'s median is 2.2 times as long](choosing-whole-loads.md), the p90 of `lone` and `burst` 1.4 to 1.5 times, and [`full-storm`'s slowest next request](../runs/storms-of-ff301f88.md) up to 2.8 s.
 
-**Decision.** The code stays as it was. A change must leave `mixed-storm` no worse, and there was no quiet machine to time that. Try Q first, then S with V and C.
+**Decision.** S and Q are in. [Together](#s-and-q-together) they leave `mixed-storm` no worse, and large heaps take fewer faults in each of three pairs. **No gain in waits is shown, and the slowest next requests are not cured.** V and C are the next to try.
 
 ## The options
 
@@ -15,7 +15,7 @@ Commit `90cc1a51` has the switches, a log of every fault and choice, and `exp/ru
 | P | No whole loads. It only bounds what a better choice can gain | |
 | S | Price a load by what the working sets' and streams' reads have taken, not at four times the speed of all reads | `696bf849`, with a test |
 | R | Price the stream of a process's rest so too | |
-| Q | R, but only once a chain has lost half a second, so that small heaps are not streamed sooner. **Never timed** | `03dd9963`, with a test; needs S |
+| Q | R, but only once a chain has lost half a second, so that small heaps are not streamed sooner. Timed only with S | `03dd9963`, with a test; needs S |
 | V | Guess that paging a server costs a quarter as much. PostgreSQL's paged wakes had about 30 faults, or 9 ms, against a guess of 40 to 60 | `0249d7a4` |
 | C | Each other wake loses a load's whole time, not half | `0302e722` |
 | F | A part's first paged wake counts half in its toll | |
@@ -64,6 +64,25 @@ Five variants ran side by side, each with its three nodes on six cores, with [th
 - **A wrong guess: that the load's price was the cause.** S alone gains nothing there. Perhaps it learns too late, since the scenario restarts the nodes before its first storm. It helps `burst`'s median in all three runs.
 - **V and F show no gain** by themselves. `lone` says nothing: on six cores it read only 7 to 12 MB a wake in every variant, so the whole loads that spoil its p90 hardly came up.
 - **H fails a test of the policy:** 700 touches in 32 MB take 408 faults, where the limit is 233. So how much of the last column's gain can be had without it is not known.
+
+## S and Q together
+
+`8dbde53a` and `2d196383` ran in turn on a quiet machine of 32 cores, with seeds 58301 to 58303. The storms were `--quick`, and the bursts had heaps of up to 128 MB. No request was missed. Milliseconds:
+
+| | Without | With |
+|---|---|---|
+| `mixed-storm`, 184 wakes: p50 | 66, 67, 79 | 67, 66, 63 |
+| … pooled p90, p99, slowest | 145, 241, 531 | 132, 240, 569 |
+| `full-storm`, 21 wakes: p50 | 174, 185, 150 | 149, 159, 154 |
+| … slowest | 644, 2,061, 430 | 680, 1,426, 363 |
+| … faults to the disk, a wake | 537, 739, 481 | 523, 567, 437 |
+| … next requests: p90 | 190, 181, 166 | 210, 194, 252 |
+| … the slowest of them | 729, 1,740, 261 | 291, 1,114, 2,042 |
+| `burst` of 16, 48 wakes: p50 | 162, 144, 175 | 160, 159, 165 |
+| … p90 | 252, 259, 234 | 206, 239, 251 |
+
+The gain in `burst`'s median did not repeat, so it belonged to the crowded machine. The next requests' p90 is higher in all three pairs of `full-storm`: that may be what the earlier streams cost.
+One of them still took 2 s, and it was not traced.
 
 ## What the slowest 1% still wait for
 
