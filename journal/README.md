@@ -168,7 +168,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [reaped-stat-open-boots](bugs/open/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`. | partly fixed |
-| [relayed-reply-boots](bugs/open/relayed-reply-boots.md) | C6 | An app sleeps by a clean stop if it has a long reply unread on a connection that it opened while its database or cache was booting. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
@@ -406,6 +405,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mapped-file-permissions](bugs/fixed/mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake. | fixed |
 | [nameless-file-over-quota](bugs/fixed/nameless-file-over-quota.md) | C6 | An app with a nameless file open in `/data` booted at its wake if the volume was past its limit | fixed |
 | [open-etc-file](bugs/fixed/open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake. | fixed |
+| [relayed-reply-boots](bugs/fixed/relayed-reply-boots.md) | C6 | An app sleeps by a clean stop if it has a long reply unread on a connection that it opened while its database or cache was booting. | fixed |
 | [room-for-copies-lags](bugs/fixed/room-for-copies-lags.md) | C6 | The memory that a woken app's forks were allowed for their copies could fall short of what the copies took | fixed |
 | [slow-save-stops-database](bugs/fixed/slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions. | fixed |
 | [warm-app-cold-database](bugs/fixed/warm-app-cold-database.md) | C6 | An app that wakes from its image while its database boots finds its pooled connections reset. | fixed |

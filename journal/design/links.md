@@ -60,4 +60,4 @@ may cancel a sleep at any point. So the save reports a passing condition, the st
 
 A connection to the held listener may be the very thing that reveals a damaged image. The booting server must bind that port, and the
 kernel cannot move a connection to a listener outside its `SO_REUSEPORT` group. Resetting it would fail the request. So the node accepts
-it and relays it. At the next seal the two outer ends are saved as one direct connection, and the relay is gone.
+it and relays it. At the next seal the two outer ends are saved as one direct connection, [with the bytes between them](../bugs/fixed/relayed-reply-boots.md), and the relay is gone.

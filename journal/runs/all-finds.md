@@ -15,7 +15,7 @@ The two experiments came out [as before](earlier-finds.md). `postgres_17_index_f
 
 | Script | What it said | At `193cba1` |
 |---|---|---|
-| `half_sent_reply_hangs` | It cannot tell, since [the app sleeps by a clean stop](../bugs/open/relayed-reply-boots.md). **This is a regression** | Right |
+| `half_sent_reply_hangs` | It could not tell, since [the app slept by a clean stop](../bugs/fixed/relayed-reply-boots.md). This was a regression, and has been fixed since | Right |
 | `full_link_cuts_neighbours` | [40 of the overloading app's 1,146 downloads were cut](../bugs/open/full-link-cuts-downloads.md). The neighbour lost no WebSocket, and one of its 550 writes was refused. The second run cut one download | 118 downloads and 4 WebSockets were cut |
 | `database_url_breaks_asyncpg` | [The deploy fails](../bugs/open/url-breaks-asyncpg.md) | The same |
 
@@ -56,3 +56,4 @@ Each was right when it was run again, which excuses only those that met a taken 
 ## Right by a clean stop
 
 These check no wake: `closed_sender_bytes`, `tmp_listing_repeats`, `small_differences` and `mapped_read_only_file_boots`, as at `193cba1`, and `full_unix_socket_boots`, which woke there.
+Its `dd` waits in a write of 32 KiB to the full socket, and the note says "a thread waits in a blocking write or receive". That is the price of [stopping threads only outside transfers](../design/stopping-outside-transfers.md).

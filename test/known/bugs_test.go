@@ -15,7 +15,6 @@ var bugs = []bug{
 	{"images/large_mapping_is_read.py", "large-mapping-wakes-slowly.md", slow},
 	{"images/reaped_mountinfo_boots.py", "reaped-stat-open-boots.md", slow},
 	{"images/redis_timeout_counts_sleep.py", "redis-timeout-counts-sleep.md", slow},
-	{"images/relayed_reply_boots.py", "relayed-reply-boots.md", slow},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", slow},
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", slow},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", slow},

@@ -1,11 +1,14 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,15 +17,21 @@ import (
 	"tidewell/internal/duplex"
 )
 
-// deliveryTimeout is longer than the kernel delays an acknowledgement.
-const deliveryTimeout = 250 * time.Millisecond
+const (
+	// settleTimeout bounds the wait for the kernel to stop moving a relay's bytes from queue to queue.
+	settleTimeout = 250 * time.Millisecond
+	// relayBufferBytes keeps a relay's queues a small part of maxSavedBytes. The kernel doubles it.
+	relayBufferBytes = 64 << 10
+)
 
 // relay carries a connection that reached a part's port before the part had
 // booted and could listen itself. The kernel cannot move a connection to another
 // listener, so bytes are copied until the next Save joins the two outer ends.
 type relay struct {
-	sides  [2]*net.TCPConn  // towards the client, and towards the server
-	copied [2]atomic.Uint64 // bytes from each side that are written to the other
+	sides [2]*net.TCPConn // towards the client, and towards the server
+	// still is shared by the two directions, for one system call at a time. A Save holds it alone.
+	still  sync.RWMutex
+	pieces [2][]byte // read from each side, and not yet written to the other
 }
 
 // Forward connects the connections that Reset kept to a part that now accepts.
@@ -63,7 +72,14 @@ func (t *Table) newRelay(accepted int) (*relay, error) {
 		resetConn(client)
 		return nil, err
 	}
-	return &relay{sides: [2]*net.TCPConn{client, server.(*net.TCPConn)}}, nil
+	r := &relay{sides: [2]*net.TCPConn{client, server.(*net.TCPConn)}}
+	for _, side := range r.sides {
+		if err := errors.Join(side.SetReadBuffer(relayBufferBytes), side.SetWriteBuffer(relayBufferBytes)); err != nil {
+			r.abort()
+			return nil, err
+		}
+	}
+	return r, nil
 }
 
 func toConn(fd int) (*net.TCPConn, error) {
@@ -89,40 +105,90 @@ func (r *relay) abort() {
 
 func (r *relay) run() {
 	stream := func(i int) duplex.Stream {
-		return duplex.Stream{Conn: countingConn{r.sides[i], &r.copied[1-i]}, Reader: r.sides[i]}
+		side := relaySide{r.sides[i], r, i}
+		return duplex.Stream{Conn: side, Reader: side}
 	}
 	duplex.Splicer{PieceBytes: 32 << 10, Patient: true}.Splice(context.Background(), stream(0), stream(1))
 }
 
-// countingConn counts what is written.
-type countingConn struct {
+// relaySide reads and writes so that, whenever the relay stands still, each byte is in either a queue or a piece.
+type relaySide struct {
 	*net.TCPConn
-	count *atomic.Uint64
+	relay *relay
+	index int
 }
 
-func (c countingConn) Write(data []byte) (int, error) {
-	n, err := c.TCPConn.Write(data)
-	c.count.Add(uint64(n))
+func (s relaySide) Read(buffer []byte) (n int, err error) {
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	err = s.relay.step(raw.Read, func(fd int) (err error) {
+		n, err = unix.Read(fd, buffer)
+		n = max(n, 0)
+		s.relay.pieces[s.index] = buffer[:n]
+		return os.NewSyscallError("read", err)
+	})
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
 	return n, err
 }
 
-// relayedPairs returns the outer ends of each relay, as indexes into views, once
-// no byte is left between them. It is called with t.mu held.
-func (t *Table) relayedPairs(views []view, byRoute map[route]int) (map[int]int, error) {
-	pairs := map[int]int{}
+func (s relaySide) Write(piece []byte) (done int, err error) {
+	raw, err := s.SyscallConn()
+	for err == nil && done < len(piece) {
+		err = s.relay.step(raw.Write, func(fd int) error {
+			n, err := unix.Write(fd, piece[done:])
+			done += max(n, 0)
+			s.relay.pieces[1-s.index] = piece[done:]
+			return os.NewSyscallError("write", err)
+		})
+	}
+	return done, err
+}
+
+// step makes a call that does not block, once its socket is ready and the relay may move.
+func (r *relay) step(whenReady func(func(uintptr) bool) error, call func(fd int) error) (result error) {
+	err := whenReady(func(fd uintptr) bool {
+		r.still.RLock()
+		defer r.still.RUnlock()
+		for result = unix.EINTR; errors.Is(result, unix.EINTR); {
+			result = call(int(fd))
+		}
+		return !errors.Is(result, unix.EAGAIN)
+	})
+	return cmp.Or(err, result)
+}
+
+// relayedEnd is an outer end of a relay.
+type relayedEnd struct {
+	peer   int    // the other outer end, as an index into the views
+	unread []byte // all that the peer has written and this end has not read
+}
+
+// relayedPairs returns the outer ends of each relay, by their indexes into views. It is called with t.mu held.
+func (t *Table) relayedPairs(views []view, byRoute map[route]int) (map[int]relayedEnd, error) {
+	pairs := map[int]relayedEnd{}
 	for r := range t.relays {
 		client, hasClient := byRoute[outerRoute(r.sides[0])]
 		server, hasServer := byRoute[outerRoute(r.sides[1])]
 		if !hasClient || !hasServer {
 			continue
 		}
-		err := r.withSockets(func(inner [2]int) error {
-			return r.awaitDrained([2]int{views[client].fd, views[server].fd}, inner)
+		var sent [2][]byte
+		err := r.withSockets(func(inner [2]int) (err error) {
+			for deadline := time.Now().Add(settleTimeout); ; time.Sleep(time.Millisecond) {
+				late := time.Now().After(deadline)
+				if sent, err = r.inFlight([2]int{views[client].fd, views[server].fd}, inner); late || !errors.Is(err, errMoving) {
+					return err
+				}
+			}
 		})
-		if errors.Is(err, errMoving) {
+		if err == nil {
+			pairs[client], pairs[server] = relayedEnd{server, sent[1]}, relayedEnd{client, sent[0]}
+		} else if !errors.Is(err, net.ErrClosed) {
 			return nil, err
-		} else if err == nil { // otherwise it is closing
-			pairs[client], pairs[server] = server, client
 		}
 	}
 	return pairs, nil
@@ -148,37 +214,32 @@ func (r *relay) withSockets(fn func([2]int) error) (result error) {
 	return errors.Join(result, inner, outer)
 }
 
-func (r *relay) awaitDrained(outer, inner [2]int) error {
-	for deadline := time.Now().Add(deliveryTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if done, err := r.drained(outer, inner); done || err != nil {
-			return err
+// inFlight returns what each outer end has written and the other has not read, or net.ErrClosed if the relay is closing.
+// The relay stands still meanwhile, also because a write to a socket in repair mode would land in the wrong queue.
+func (r *relay) inFlight(outer, inner [2]int) (sent [2][]byte, err error) {
+	r.still.Lock()
+	defer r.still.Unlock()
+	for _, fd := range inner {
+		switch info, err := tcpInfo(fd); {
+		case err != nil:
+			return sent, err
+		case info.State == unix.BPF_TCP_ESTABLISHED:
+		case len(r.pieces[0])+len(r.pieces[1]) > 0:
+			return sent, errMoving
+		default:
+			return sent, net.ErrClosed
 		}
 	}
-	return errMoving
-}
-
-// drained looks at each direction's three stages in the order that bytes pass them.
-func (r *relay) drained(outer, inner [2]int) (bool, error) {
-	for from := range inner {
-		if done, err := delivered(outer[from]); !done {
-			return false, err
+	for from := range sent {
+		arriving, err := inFlight(outer[from], inner[from])
+		if err != nil {
+			return sent, err
 		}
-		info, err := tcpInfo(inner[from])
-		if err != nil || info.State != unix.BPF_TCP_ESTABLISHED {
-			return false, errors.Join(net.ErrClosed, err)
+		leaving, err := inFlight(inner[1-from], outer[1-from])
+		if err != nil {
+			return sent, err
 		}
-		if info.Bytes_received != r.copied[from].Load() {
-			return false, nil
-		}
-		if done, err := delivered(inner[1-from]); !done {
-			return false, err
-		}
+		sent[from] = slices.Concat(leaving, r.pieces[from], arriving)
 	}
-	return true, nil
-}
-
-// delivered reports whether all that a socket has written is acknowledged.
-func delivered(fd int) (bool, error) {
-	left, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-	return left == 0 && err == nil, err
+	return sent, nil
 }

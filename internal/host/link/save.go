@@ -138,9 +138,8 @@ func (t *Table) describe(sockets []socket, serverPorts []int) ([]end, error) {
 		if peer, ok := byRoute[own.reversed()]; ok && peer != i {
 			e.Condition, e.Peer = paired, peer
 			e.Unread, err = inFlight(sockets[peer].fd, v.fd)
-		} else if peer, ok := relayed[i]; ok {
-			e.Condition, e.Peer = paired, peer
-			e.Unread, err = unread(v.fd)
+		} else if outer, ok := relayed[i]; ok {
+			e.Condition, e.Peer, e.Unread = paired, outer.peer, outer.unread
 		} else if port := int(own.remote.Port()); v.condition == reset && own.remote.Addr().IsLoopback() && slices.Contains(serverPorts, port) {
 			err = fmt.Errorf("%w: a connection to port %d waits for its server", fdstate.ErrBusy, port)
 		} else {
