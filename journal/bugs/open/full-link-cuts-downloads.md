@@ -12,4 +12,5 @@ In the four that were traced, the home's `write` failed with `ETIMEDOUT`, toward
 **Likely cause.** The machine's own queue refuses every packet of an unlucky connection, and the kernel gives it up after `tcp_retries2` tries.
 That could hit a neighbour's large response too. A fair queue such as `fq_codel` should prevent it, but was not tried.
 
-**Test.** None. It needs a shaped link and a busy machine, and cuts under 2% of the downloads. Until the cause is confirmed, a script could not tell the node's fault from the kernel's.
+**Test.** `proxy/full_link_cuts_downloads.py` in `test/known`, expected to fail. On a link of 20 Mbit/s with a plain queue of 20 ms, three runs cut 147 to 194 of 400 downloads in 40 s. Each time the kernel's `TCPAbortOnTimeout` was the same number, which supports that cause.
+A queue that refuses no packet cut none, and nor did one run at 200 Mbit/s. The kernel of these runs has no fair queue.

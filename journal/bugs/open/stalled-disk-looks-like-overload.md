@@ -10,4 +10,5 @@ Its writes had been waiting for over 10 s, at a time when those of a second clus
 
 The manual allows such a refusal, and the checker does not. So the test fails when its machine's disk stalls. A stall of 30 s or more also breaks `outcomes`, as 1 of 7 runs did at a load of 500.
 
-**Test.** None shows it at will. `TestChoresHoldBesideFullAndDamagedDisks` can, beside heavy work on the same disk.
+**Test.** `load/stalled_disk_refuses.py` in `test/known`, expected to fail. It freezes the replicas' file system for one second after another, beside ten writes a second. In two runs 49 and 50 of 50 requests that need no disk were refused.
+The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.

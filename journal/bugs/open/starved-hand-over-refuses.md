@@ -33,4 +33,5 @@ Pressure does not excuse a log that lags, or a read that hangs: a busy machine m
 
 **Left.** A starved entry has only 0.25 s for its question. The third row stands, and so does a home that is silent for a second. A serving home whose log lags only for want of processors is still excused by its timers alone. [Shorter runs](../../runs/planned-steps-again.md) at a load of up to 460 still refused requests, and one lost caches.
 
-**Test.** `internal/lab/sim/starved_test.go`. For the rest, `scripts/check-promises DIR planned` on a busy machine.
+**Test.** `internal/lab/sim/starved_test.go` has the fixed part. `TestAHomeThatStallsInAHandOverStillCostsABoot` in that package, with the tag `long`, passes only while a home that is silent for 1.5 s in its copy costs a boot.
+No test shows the refusals or the 502s at will. For those, run `scripts/check-promises DIR planned` on a busy machine.

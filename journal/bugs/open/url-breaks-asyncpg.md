@@ -8,4 +8,4 @@ Status: open. Rank C.
 
 **Why it stays.** [Each way to drop the parameter costs other clients more](../../design/extensions.md).
 
-**Test.** None. The URL is as it was meant to be, and the tests do not install SQLAlchemy.
+**Test.** `cluster/url_breaks_asyncpg.py` in `test/known`, expected to fail. The tests do not install SQLAlchemy, so its app hands the URL's query to asyncpg itself, as SQLAlchemy 1.4 does.

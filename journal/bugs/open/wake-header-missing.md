@@ -13,4 +13,5 @@ So the header is lost if one ask begins the wake, and the one that answers comes
 
 **Why it was left.** `Waited` also decides when a slow home gives way, so a change needs the storms measured again.
 
-**Test.** None shows it at will. `TestRealAppsSleepOnTheirOwnTimers` and `TestAStormAfterAPackageUpdateIsWarm` fail when it happens.
+**Test.** `TestAWakeIsStillUnreportedAfterATryThatSeemedToFail` in `internal/lab/sim`, with the tag `long`, passes only while the first cause loses the header. It cuts a link once the wake has begun, so the ask is repeated by way of another replica.
+That does not prove that those runs had this cause. `TestRealAppsSleepOnTheirOwnTimers` and `TestAStormAfterAPackageUpdateIsWarm` fail when it happens.

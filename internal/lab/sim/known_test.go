@@ -1,0 +1,66 @@
+//go:build long
+
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
+	"tidewell/internal/stack"
+)
+
+// Each test here shows a bug of journal/bugs/open, after a control that lacks its trigger.
+const hasGone = "%s has gone: make this a test of the fix, and update its entry"
+
+// The first try wakes the stack, but its answer is lost. The next goes around the cut, and comes after the wake.
+func TestAWakeIsStillUnreportedAfterATryThatSeemedToFail(t *testing.T) {
+	reported := func(cut bool) (origin string) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			_, via := l.standbyAndThird()
+			var starts []host.Origin
+			l.images.onStart = func(_ peer.ID, _ app.Part, from host.Origin) {
+				if starts = append(starts, from); cut {
+					l.CutLink(1, via)
+				}
+			}
+			entry := l.Node(via).Process()
+			answer, err := managerOf(entry).Locate(entry.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil || !answer.Ready || len(starts) != 1 || starts[0] != host.FromImage {
+				l.Failf("wanted one wake from an image, and got %v, %+v, %v", starts, answer, err)
+			}
+			origin = answer.Wake
+		})
+		return origin
+	}
+	require.Equal(t, "image", reported(false), "with no cut")
+	assert.Empty(t, reported(true), hasGone, "wake-header-missing")
+}
+
+// A pause of the home stands in for its wait for a processor. Its copy needs longer than the pause in any case.
+func TestAHomeThatStallsInAHandOverStillCostsABoot(t *testing.T) {
+	woken := func(stall time.Duration) (origin string) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			standby, successor := l.standbyAndThird()
+			clear(l.images.held[standby])
+			l.images.full, l.images.slow = standby, successor
+			home, entry := l.Node(1).Process(), l.Node(successor).Process()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor, 1) }()
+			l.Sleep(time.Millisecond)
+			l.Node(1).Pause(stall)
+			answer, err := managerOf(entry).Locate(entry.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
+			if err != nil {
+				l.Failf("locate: %v", err)
+			}
+			origin = answer.Wake
+		})
+		return origin
+	}
+	require.Equal(t, "image", woken(500*time.Millisecond), "after half a second")
+	assert.Equal(t, "cold", woken(1500*time.Millisecond), hasGone, "the boot of starved-hand-over-refuses")
+}
