@@ -11,6 +11,7 @@ var bugs = []bug{
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", slow},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", unseen},
+	{"cluster/sweep_has_no_pause.py", "many-replicas-idle-cost.md", slow},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
 	{"cluster/url_breaks_asyncpg.py", "url-breaks-asyncpg.md", slow},
 	{"images/known29_forks_killed.py", "forks-killed.md", slow},

@@ -18,4 +18,5 @@ After a restart the groups are also compared, 160 a second. A node with under 16
 
 **Fixed.** After a wiped node was refilled, each group asked after it every five minutes for a day: 14%. They now share one question.
 
-**Test.** `TestGroupsShareOneQuestionAfterANodeThatHasLeft`, in which 50 groups sent 4,800 messages an hour, and now under 200. The rest takes 40,000 deploys.
+**Test.** `TestGroupsShareOneQuestionAfterANodeThatHasLeft`, in which 50 groups sent 4,800 messages an hour, and now under 200.
+`cluster/sweep_has_no_pause.py` in `test/known` is expected to fail: a sweep read the logs of all its 1,000 replicas within one second. It leaves out the processor time, and the work after a restart.
