@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine.
 
-A model that wrote none of the changes read them, from `ab82834d` to `ce700cc6`. It ran only the tests of its own two mends, `006348c2` and `e227f980`, which have had no second reader.
+A model that wrote none of the changes read them, from `ab82834d` to `ce700cc6`. It ran only the tests of its own two mends, `006348c2` and `e227f980`, which [another model has read](#the-mends-and-the-last-fix-read-by-another-model).
 
 ## Looser, and mended
 
@@ -45,3 +45,12 @@ No loss, wrong answer, data race or hang was found. The main suspicions were:
 | `9be03a9e`: an earlier nudge | It only starts an election |
 | `ed96372d`, `2353a8d5`: longer waits | Both are bounded: 28 s for a partial listing, where it was 7, and 5 s for an abandoned freeze, where it was 0.15 |
 | `18d469cd`: a recovery pings its partner | Only the choice changes. But a slow partner gives way to one that is not pinged, and no test covers it |
+
+## The mends and the last fix, read by another model
+
+| Change | Verdict |
+|---|---|
+| `006348c2`: calm time | Accepted. It is never laxer than the minute, and a node still has a plain 2 s. But it seldom bites in `make test`: during that, 2 of 200 tenths of a second were calm. So it is **not as strict** as the 2 s before `e6330a71`, unless a package runs alone |
+| `e227f980`: uploads | Accepted: stricter. Its two cases fail on the old rule, and its pattern matches real headers. An upload that is late only by a hand-over or a claim is still not seen, but no longer counts as prompt |
+| `6534fd4c`: a relay's bytes | No fault found. A direction has one piece and never reads ahead, each call changes queue and piece under the lock, and the three stages are joined oldest first. A piece that a failed write leaves can only make a save busy |
+| Its two tests, in place of `relayed_reply_boots.py` | Stricter about the bytes, and they passed three times with `-race`. Lost: neither has a real node or Redis. The deleted script was run once on the fix, and was right |

@@ -7,6 +7,7 @@ var bugs = []bug{
 	{"backups/neighbour_fails_backups.py", "crowded-node-fails-backups.md", slow},
 	{"backups/old_releases_exceed_room.py", "old-releases-uncounted.md", slow},
 	{"backups/short_disk_drops_marks.py", "short-disk-drops-young-marks.md", slow},
+	{"cluster/cut_destroy_keeps_name.py", "cut-destroy-keeps-name.md", slow},
 	{"cluster/earlier_redis_stays_down.py", "earlier-redis-cannot-replay.md", slow},
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", slow},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},

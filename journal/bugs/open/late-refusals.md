@@ -1,4 +1,4 @@
-# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504.
+# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. On any node, the 5 s begin only once a small body has arrived.
 
 Status: partly fixed. Rank C9.
 
@@ -15,6 +15,9 @@ Status: partly fixed. Rank C9.
 
 **Tried since.** A starved entry kept only 50 ms of its hold, not half, and so refused almost at once. With about a thousandth of a core, 95 and 110 of 150 requests still got a late 504, against 116 and 115.
 So the hold is not what makes them late, and no rule helps a program that does not run. The change was dropped, since it refuses requests that would have been served.
+
+**A slow, small body.** The proxy reads a body of up to 32 KiB before its hold begins. In [the last check](../../runs/last-check.md) one of 10 KB took 6.3 s, and was refused 4.5 s later.
+The proxy's limits say so, but `refusal-time` counts from the request's start and reports it. One of the two should change.
 
 **Test.** `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the first. The starvation test passed in 12 of 13 runs; in the other, one request was neither answered nor refused. That one assertion is marked as expected to fail, and only logs.
 `load/starved_entry_refuses_late.py` in `test/known` shows the second, and is expected to fail.
