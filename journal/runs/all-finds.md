@@ -1,6 +1,6 @@
 # Every earlier find, run in one go
 
-Topic: Tests and measurements. None of 237 testers' scripts shows a loss or a wrong answer. Seven are outdated, one shows a new way to a clean stop, two show faults that `193cba1` has too, and a few fail when the machine stalls.
+Topic: Tests and measurements. None of 237 testers' scripts shows a loss or a wrong answer. Seven are outdated, one showed a new way to a clean stop, since fixed, two show faults that `193cba1` has too, and a few fail when the machine stalls.
 
 A model ran them unchanged, 14 at a time, on one machine with 32 cores. Other work kept its load at 200 to 650, and some task waited for a processor about 45% of the time. The storage scripts had [the tunnel's password](earlier-finds.md#outdated).
 
@@ -10,6 +10,16 @@ A model ran them unchanged, 14 at a time, on one machine with 32 cores. Other wo
 | `9523f297` | 223 | The same 7 | The same 3 | 4 others |
 
 The two experiments came out [as before](earlier-finds.md). `postgres_17_index_fails_backup` and `valkey_timers_stop` ran with those servers, and are right. So is `wake_not_taken_back` again.
+
+## On the final code
+
+All ran once more on `6534fd4c`, 16 at a time, at a load of 25 to 145, with no second tries. 227 were right, among them `half_sent_reply_hangs`, `large_app_loses_sessions` and `wake_rings_only_once`. So was every twin.
+
+- Six of the [outdated](#outdated) ones ended as before.
+- `full_link_cuts_neighbours` broke off 21 of the overloading app's 1,123 downloads, and `database_url_breaks_asyncpg` failed its deploy.
+- Two could not set up their fault. `bad_sector_wal_cut` never read its sector. In `reused_name_reaches_old_app` the name's shard lost its quorum with the two nodes that the script kills, so `destroy` was refused.
+
+The rest of this entry is about the first two runs.
 
 ## Open faults
 
