@@ -39,7 +39,7 @@ The goal of 150 ms at p99 in a storm is far off. What bounds the waits is in [th
 In ms; `~` marks a p99 of under 1,000 samples. Every crowd is newly deployed, and every wake counts from its first, so most routes are new to their stacks.
 No answer was wrong, no acknowledged row was missing, and there were no misses but those named.
 
-![Share of first requests answered within each time](../../docs/latency.svg)
+![Share of first requests answered within each time](figures-of-68dcb90.svg)
 
 | Work | Code | n | p50 | p90 | p99 | Max | p99 of each run | Next requests: p99 |
 |---|---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Three quick storms of `ff301f88`, beside `193cba1`
 
-Topic: Tests and measurements. The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes.
+Topic: Tests and measurements. The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs.
 
 `193cba1` ("old") and `ff301f88` ("new") ran in turn, old first, three times each, both driven by the new `tidelab`. Each pair shared a fresh seed: 47101, 47102 and 47103.
 Since [the last such runs](storms-beside-193cba1.md), the new code has gained [the choice of whole loads](../design/choosing-whole-loads.md) and [the skeleton](../design/skeleton.md). They are not timed apart here.
