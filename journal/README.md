@@ -133,6 +133,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [figures-of-68dcb90](runs/figures-of-68dcb90.md) | The last runs of all scenarios, on one, three and four machines, beside `c14f7b6`; most targets were missed. |
+| Tests and measurements | [figures-of-bd82166c](runs/figures-of-bd82166c.md) | At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. Stands: yes. |
 | Tests and measurements | [fleet-questions](runs/fleet-questions.md) | What one machine cannot say of the fleet, and the smallest set of machines for each question. |
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
@@ -147,7 +148,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
-| Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes. |
+| Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
 | Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
