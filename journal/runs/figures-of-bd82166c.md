@@ -1,6 +1,6 @@
 # Full-size storms of `bd82166c`, and its peers
 
-Topic: Tests and measurements. At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. Stands: yes.
+Topic: Tests and measurements. At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. With large heaps alone, a fifth of the wakes miss it. Stands: yes.
 
 The [quick forms](storms-of-ff301f88.md) gave a p99 of 344 ms, with smaller heaps and no idling. These runs have the target's own form. **The quick form was no guide to its tail.**
 
@@ -75,6 +75,48 @@ The main steps of the mean critical path:
   Its slowest wakes waited for pages, though most were small. A guess is that the disk stalled for two seconds, just after the crowd's first images had been written and copied.
   **That is not shown:** the nodes' logs and those wakes' times were not kept. Nor can it be put down to the host, since the storms themselves saw little steal, and the old code refused nothing with far more.
 - **The other two runs do not meet the target with any room:** 7 of their 736 wakes took over 500 ms, against 18 in their pairs. Their slowest wait mostly for the app's faults, and the tenth with most faults has no fewer than before.
+
+## `full-storm`
+
+Only `bd82166c` ran, since there was no time for pairs, on another such machine with the seeds 62201 to 62203.
+
+    bin/tidelab bench full-storm --floor 0 --seed $seed --dir $fresh --time-limit $limit    # 152s, 143s, 126s
+
+The stacks have their full size and idling: eight heaps of 512 MB, four of 1,024 and two of 2,048. The time limit left three storms of the usual 18, so first wakes weigh far more than in a whole run.
+**The third run was stopped for time after one storm, so its rows were not audited.** The others' were all there. No request was refused, failed, wrong or a cold start.
+
+| In ms | Each run | Pooled |
+|---|---|---|
+| **Wakes** | 42, 42, 14 | 98 |
+| p50 | 195, 253, 318 | 265 |
+| p90 | 666, 625, 1,026 | 702 |
+| Slowest of each storm | 1,242, 921, 384; 924, 1,064, 589; 1,457 | 1,457 |
+| Over 500 ms | 8, 6, 5 | **19** |
+| **Next requests** | 305, 331, 130 | 766 |
+| p50 | 56, 38, 148 | 49 |
+| p90 | 410, 177, 1,003 | 419 |
+| Slowest | 1,268, 598, 1,749 | 1,749 |
+| Over 500 ms | 22, 2, 33 | **57** |
+| **A wake:** faults on the disk | 514, 553, 896 | 585 |
+| CPU, with its 2 s of traffic | 1,261, 1,280, 3,018 | 1,520 |
+| … of which the nodes' | 1,095, 1,108, 2,781 | 1,341 |
+| MB read | 243, 203, 505 | 263 |
+| MB resident a stack | 222, 193, 247 | 213 |
+| **The machine:** s that its cores waited for their host | 6, 6, 0.5 | |
+| s of steal in a storm | 0.14, 0.10, 0.04 | |
+| Disk: GB/s read; µs for 4 KiB | 2.6, 2.0, 3.2; 106, 212, 95 | |
+| µs for a round trip | 60, 79, 52 | |
+
+| Pooled | Wakes | p50, p90, slowest | Over 500 |
+|---|---|---|---|
+| Heap of 512 MB | 56 | 272, 543, 1,242 | 7 |
+| 1,024 MB | 28 | 222, 921, 1,457 | 5 |
+| 2,048 MB | 14 | 337, 747, 924 | 7 |
+| On the hot node | 84 | 253, 654, 1,457 | 13 |
+| Six requests at once | 28 | 490, 1,064, 1,457 | 14 |
+
+The slowest tenth waits 971 ms: 686 in `app-faults`, 97 `running`, 80 in `timers` and 74 in `server-faults`.
+Of the 19 slow wakes, 14 were six requests at once, and 6 were among the 14 wakes on the two quiet nodes. That points to a stack's own chain of faults more than to the crowd.
 
 ## Peers
 

@@ -7,14 +7,14 @@ From the developers' own runs and reading; they are models. It is known bug 45.
 **How it showed.** At `68dcb90` the p99 was 660 to 690 ms for the mixed storm, about 1,300 ms for 13 kinds of app, and about 3,100 ms on two cores. The largest run had 827
 machines.
 
-**Now.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known.
+**Now.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
 In [quick forms](../../runs/storms-of-ff301f88.md) of `ff301f88`, `mixed-storm` has a p99 of 344 ms over 1,104 wakes, 0.71 of `193cba1`'s. The slowest of 52 in `variety` took 460.
-In `full-storm` 4 wakes of 63 took over 500 ms, and the slowest 881. Its slowest next request took 2.8 s, against `193cba1`'s 1.1. The likely cause is that [a long chain of faults makes streaming look too dear](../../design/pricing-streams.md).
+In the quick `full-storm` 4 wakes of 63 took over 500 ms, and the slowest 881. Its slowest next request took 2.8 s, against `193cba1`'s 1.1. The likely cause is that [a long chain of faults makes streaming look too dear](../../design/pricing-streams.md).
 
 **Worse than `193cba1`,** [with random heaps of up to 128 MB](../../design/choosing-whole-loads.md): `slow-disk` takes 2.2 times as long at p50, where the limit is 1.25. `lone` and `burst` are within it there, but all three take 1.4 to 1.5 times as long at p90.
 Too many parts are still loaded whole in those two. In `slow-disk` they explain [only a part](../../design/pricing-streams.md#the-slow-disk-bursts-and-lone-wakes).
 
-**Cause.** In `full-storm` the slowest tenth spends 270 to 440 ms in the app's faults: the heaps are too large to load whole, and [loading their skeleton](../../design/skeleton.md) takes only a fifth off such chains. A full collection of 2 GB still takes 1.6 s, and 0.7 at the disk's speed.
+**Cause.** In `full-storm` at full size the slowest tenth spends 686 of 971 ms in the app's faults: the heaps are too large to load whole, and [loading their skeleton](../../design/skeleton.md) takes only a fifth off such chains. A full collection of 2 GB still takes 1.6 s, and 0.7 at the disk's speed.
 In the quick `mixed-storm` the slowest 1% spend 242 of 411 ms in the app's faults, and 53 in the servers'. In `variety` the rebuild with its pages leads, then the app's faults. [storm-roofline](../../design/storm-roofline.md) has the floors.
 `small` is [short of processors](../../design/node-and-tenants.md): its median is 0.9 of `193cba1`'s, and its slowest wake took 563 ms of 90 on a quiet host, and 1,007 on a busy one. Starved further, it [refuses requests](../../runs/small-failover-sweep.md).
 
