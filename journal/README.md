@@ -133,7 +133,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [figures-of-68dcb90](runs/figures-of-68dcb90.md) | The last runs of all scenarios, on one, three and four machines, beside `c14f7b6`; most targets were missed. |
-| Tests and measurements | [figures-of-bd82166c](runs/figures-of-bd82166c.md) | At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. Stands: yes. |
+| Tests and measurements | [figures-of-bd82166c](runs/figures-of-bd82166c.md) | At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. With large heaps alone, a fifth of the wakes miss it. Stands: yes. |
 | Tests and measurements | [fleet-questions](runs/fleet-questions.md) | What one machine cannot say of the fleet, and the smallest set of machines for each question. |
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
