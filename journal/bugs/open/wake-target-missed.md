@@ -1,4 +1,4 @@
-# Wakes in a storm miss the target of 500 ms at p99, and the target's 1,000 machines have never run.
+# Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused.
 
 Status: open. Rank C9.
 
