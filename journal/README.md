@@ -137,7 +137,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-questions](runs/fleet-questions.md) | What one machine cannot say of the fleet, and the smallest set of machines for each question. |
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
-| Tests and measurements | [last-check](runs/last-check.md) | In 78 minutes of faults, planned steps and an upgrade, `bd82166c` lost nothing and gave no wrong answer. It missed three deadlines narrowly, and showed one new bug. |
+| Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
@@ -183,7 +183,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [cramped-learner-spins](bugs/open/cramped-learner-spins.md) | C | A new replica that lacks room is tried every second for ever. | open |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
-| [cut-destroy-keeps-name](bugs/open/cut-destroy-keeps-name.md) | C | If a node crashes during `destroy`, repeating the verb can fail each time, and only `destroy --lost` frees the name. | open |
+| [cut-destroy-keeps-name](bugs/open/cut-destroy-keeps-name.md) | C | If a fault cuts `destroy` short, repeating the verb can fail each time, and only `destroy --lost` frees the name. | open |
 | [damage-looks-like-wrong-key](bugs/open/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore. | open |
 | [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |

@@ -1,12 +1,28 @@
 # The promises, checked after the last fixes
 
-Topic: Tests and measurements. In 78 minutes of faults, planned steps and an upgrade, `bd82166c` lost nothing and gave no wrong answer. It missed three deadlines narrowly, and showed one new bug.
+Topic: Tests and measurements. In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early.
 
-The tester is a model that wrote none of the code, and changed neither product nor checker. The command was `SEED=7574 scripts/check-promises DIR`. No run was repeated to make it pass.
+The tester is a model that wrote none of the code, and changed neither product nor checker. The command was `scripts/check-promises DIR`. It ran on `bd82166c`, and again on `9a50e270` since one more fix had landed. No run was repeated to make it pass.
 
-**The machine** had 32 virtual cores and Linux 7.3, and the nodes' disks were on a tmpfs. The load was 12 to 48 for 13 minutes. Other tests then took it to 143, and kept it over 100 for about seven. Steal was under 1% in the mean.
+**The machine** had 32 virtual cores and Linux 7.3, and the nodes' disks were on a tmpfs. In the first check the load was 12 to 48 for 13 minutes. Other tests then took it to 143, and kept it over 100 for about seven.
+Steal was under 1% in the mean. In the second there was none, and the processors were three quarters idle. The two overlapped for three minutes.
 
-## What is promised
+## The final code, `9a50e270`
+
+| Run | Seed | Minutes | Steps | Requests | Acknowledged writes | Broken |
+|---|---|---|---|---|---|---|
+| Faults, on six nodes in three zones | 28778 | **25 of 30** | 67 faults, 3 floods, 26 drains, 285 deploys, 3 rewinds, 4 forks | 215,124 | 93,137 | **`orders`**, 7 of 255 |
+| Planned steps | 28778 | 30 | 107 restarts, 39 drains, 467 moves, 363 deploys | 245,715 | 117,152 | None |
+| A rolling upgrade from `193cba1` | 28778 | 4 | 15 restarts, 48 deploys | 22,842 | 12,646 | None |
+| Four nodes with `--rewind-every 5s --forks`, and no full disk | 28779 | **4 of 6** | 13 faults, 44 rewinds, 44 forks | 8,970 | 5,528 | **`orders`**, 6 of 47 |
+
+Under faults the slowest refusal took 4.85 s, and the p99 of 344 wakes between them was 155 ms. One took 4.4 s, and was not traced. The builds that lack a guard were caught, and the earlier releases' tests passed. No run had a durable cache.
+
+- **One bug broke `orders` in both runs:** [a `destroy` was cut short](../bugs/open/cut-destroy-keeps-name.md), and every later one failed. Each run then ended, as it waited in vain for that app's repair. All stacks were audited.
+- **A disk that was full for 14 s cost the rewound app all its points,** as [the manual says](../../docs/history.md#which-points-there-are). The driver does not expect that, and tried the same rewind 8,894 times, each of which changed nothing.
+  So it made no more marks or forks, and its record grew to 1.3 GB. The last row makes up for that. The driver should give up a point that has gone.
+
+## What is promised, and how `bd82166c` fared
 
 [The guarantees](../../docs/guarantees.md) have each promise in full. The first six rows are the platform's five founding ones.
 
@@ -32,7 +48,7 @@ The upgrade broke none. The script never tries `cache-durable`, so one more run 
     tidelab chaos run --seed 7575 --duration 14m --nodes 4 --disk-gib 4 --rate 60 --stacks 3 --resting 4 --fill-every 0 --calm 30s \
       --durable-redis --heap-mb 200 --db-mb 50 --faults kill,pause-in-sleep,kill-in-sleep,partition,cut-link,wipe,rollback,power-loss,power-loss-all
 
-## The runs
+## The runs of `bd82166c`
 
 | Run | Seed | Minutes | Steps | Requests | Acknowledged writes |
 |---|---|---|---|---|---|
@@ -43,7 +59,7 @@ The upgrade broke none. The script never tries `cache-durable`, so one more run 
 
 The faults were of [every kind](../design/checker.md#the-faults-of-a-local-run). Three pauses and three kills met a sleep, and a zone lost power three times. The rewound app's writes are not in these counts.
 
-## What was broken
+## What they broke
 
 | Miss | Traced to | Bug |
 |---|---|---|
@@ -55,7 +71,7 @@ The faults were of [every kind](../design/checker.md#the-faults-of-a-local-run).
 
 ## Planted faults
 
-All four builds that lack a guard were caught. Eleven faults were also planted in copies of the record of faults, and each added a violation of its promise:
+All four builds that lack a guard were caught. Eleven faults were also planted in copies of the first record of faults, and each added a violation of its promise:
 a lost row, a stale read, a counter's value given out twice, an old cache value, a doubled append, a refused one that took effect, a 503 after 5.1 s, a dropped request,
 a rewind that lacks a row, a fork's write in its parent, and a parent's later write in its fork.
 
@@ -69,5 +85,5 @@ Every verb and flag in `193cba1`'s help is still there. Its manual's commands we
 - Real disks: a sync on a tmpfs takes almost no time, so few faults strike inside one. Separate machines, storms and the simulation's 10,000 seeds.
 - Of the new verbs, `history`, `turn`, `forks` and `restore-cluster`, and `fork` with `--at` or `--ttl`. One app alone is rewound and forked, and only its contents are judged.
 - Under load: HTTP/2 and TLS, tokens, builds, restores, the archive, renewals, `recover`, real job queues, clock jumps, and a zone that stays away.
-- `jobs` is lax, as all but 4 of 226 met a sleep or a fault, which extends their limit.
+- `jobs` is lax, as all but 8 of 424 met a sleep or a fault, which extends their limit.
 - A fresh clone, the package, `make test-long`, `make fuzz` and [the finds](all-finds.md) are no part of this check.
