@@ -54,3 +54,28 @@ No loss, wrong answer, data race or hang was found. The main suspicions were:
 | `e227f980`: uploads | Accepted: stricter. Its two cases fail on the old rule, and its pattern matches real headers. An upload that is late only by a hand-over or a claim is still not seen, but no longer counts as prompt |
 | `6534fd4c`: a relay's bytes | No fault found. A direction has one piece and never reads ahead, each call changes queue and piece under the lock, and the three stages are joined oldest first. A piece that a failed write leaves can only make a save busy |
 | Its two tests, in place of `relayed_reply_boots.py` | Stricter about the bytes, and they passed three times with `-race`. Lost: neither has a real node or Redis. The deleted script was run once on the fix, and was right |
+
+## Older changes that had no verdict by name
+
+Two more models, which wrote none of them, compared `193cba1` with `fc207068`. They only read, and mostly the changed lines. Nothing below was mended. [Other replaced tests](replaced-tests.md) were read earlier.
+
+| Gone | Stands in | Verdict |
+|---|---|---|
+| `TestACallComesAgainOnlyToAnAppThatInsistsOnHTTPS` | `TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer` | As strict, for the new rule |
+| `TestACallIsHeldOnlyIfItsRangeReachesIntoASpan` | `TestACallIsRefusedOnlyIfItsRangeReachesIntoASpan` | As strict |
+| `TestACommitSyncsTwiceAndAWakeNotAtAll` | `TestASmallCommitSyncsOnceAndAWakeNotAtAll` | As strict, for the new design |
+| `TestASnapshotIsCaughtThoughItsWitnessIsDown` | `TestASnapshotStartsWhileItsWitnessIsDown` | Only renamed. That rollback stays [a stated limit](../bugs/fixed/unseen-rollback.md) |
+| `TestOnlyTheBugOrAMissedRacePasses` | `TestEachScriptPassesWithOnlyOneVerdict` | Stricter |
+| `TestADamagedBlockDoesNotComeOffTheShelf` | `TestDamageIsNeverAWrongPage` | The shelf has gone |
+| `TestLazilyFreedMemoryDoesNotPileUpWhereItCouldSwap` | `TestLazilyFreedMemoryDoesNotPileUpOverSleeps` | Its mechanism has gone. No machine with swap was tried |
+| `TestManyFaultsInAPartReadThatPartAndInstallLittleOfIt` | `TestManyFaultsInAPartInstallThatPartAndNoMore` | **Looser:** 233 faults, where it allowed 175 reads |
+| `TestPacketsBehindAResetSurviveSleeps` | `TestPacketsBehindAResetSurviveSleepsOnceItIsRead` | **Looser** about the sleep, and as strict about loss |
+
+| In `internal/lab` | Verdict |
+|---|---|
+| `sim/lifecycle_test.go`, `bench/part.go`, `bench/stack.go`, `fleet/audit.go` | Stricter |
+| `sim/parts_test.go`, `bench/storm.go`, `bench/verbs.go`, `chaos/chaos.go`, `chaos/orders.go` | As strict |
+| `fleet/timetable.go` | **Looser.** Repair has 237 or 266.5 s, where it had 217. The recipe's `--seeds-first` eases the start of all nodes |
+| `fleet/run.go` | **Looser.** A doomed machine kills its own nodes, so peers meet resets and not silence |
+| `fleet/pool.go` | The new storm with kills may have misses, even of stacks whose home survived. A wrong answer still fails the run |
+| `replay/fault.go`, `present.go`, `wake.go` | They check nothing. Windows now wait for no core, which may flatter; old and new figures do not compare |
