@@ -1,5 +1,3 @@
-//go:build long
-
 package line_test
 
 import (
@@ -8,10 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-)
 
-// Each test here shows a bug of journal/bugs/open, after a control that lacks its trigger.
-const hasGone = "%s has gone: make this a test of the fix, and close its entry"
+	"tidewell/internal/known"
+)
 
 // overloaded offers an app so many times its rate for a minute, and then half its rate.
 // It returns the share of that rate that the app kept, and its slowest answer from two seconds after the overload.
@@ -34,7 +31,7 @@ func TestALimitStillStarvesAnUnevenApp(t *testing.T) {
 	app.bypass = 2 * time.Second
 	kept, _ = app.overloaded(0, 100, 2)
 	t.Logf("it kept %.2f of its rate", kept)
-	assert.Less(t, kept, 0.8, hasGone, "limit-starves-uneven-app")
+	known.Bug(t, "limit-starves-uneven-app", func(t known.T) { assert.Greater(t, kept, 0.8) })
 }
 
 func TestASlowAppIsStillSwamped(t *testing.T) {
@@ -44,7 +41,7 @@ func TestASlowAppIsStillSwamped(t *testing.T) {
 
 	kept, _ = app.overloaded(0, 100, 10)
 	t.Logf("it kept %.2f of its rate", kept)
-	assert.Less(t, kept, 0.8, hasGone, "slow-app-is-swamped")
+	known.Bug(t, "slow-app-is-swamped", func(t known.T) { assert.Greater(t, kept, 0.8) })
 }
 
 // One seed of the first 600 shows it, so after a change to the limit, try them all before closing the entry.
@@ -56,5 +53,5 @@ func TestALimitStillWandersBesideASlowRoute(t *testing.T) {
 
 	app.bypass = 300 * ms
 	_, slowest = app.overloaded(seed, 100, 2)
-	assert.Greater(t, slowest, normal, hasGone, "limit-wanders-beside-slow-route")
+	known.Bug(t, "limit-wanders-beside-slow-route", func(t known.T) { assert.Less(t, slowest, normal) })
 }

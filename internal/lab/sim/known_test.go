@@ -1,5 +1,3 @@
-//go:build long
-
 package sim_test
 
 import (
@@ -12,11 +10,9 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
+	"tidewell/internal/known"
 	"tidewell/internal/stack"
 )
-
-// Each test here shows a bug of journal/bugs/open, after a control that lacks its trigger.
-const hasGone = "%s has gone: make this a test of the fix, and update its entry"
 
 // The first try wakes the stack, but its answer is lost. The next goes around the cut, and comes after the wake.
 func TestAWakeIsStillUnreportedAfterATryThatSeemedToFail(t *testing.T) {
@@ -39,7 +35,8 @@ func TestAWakeIsStillUnreportedAfterATryThatSeemedToFail(t *testing.T) {
 		return origin
 	}
 	require.Equal(t, "image", reported(false), "with no cut")
-	assert.Empty(t, reported(true), hasGone, "wake-header-missing")
+	origin := reported(true)
+	known.Bug(t, "wake-header-missing", func(t known.T) { assert.Equal(t, "image", origin) })
 }
 
 // A pause of the home stands in for its wait for a processor. Its copy needs longer than the pause in any case.
@@ -62,5 +59,6 @@ func TestAHomeThatStallsInAHandOverStillCostsABoot(t *testing.T) {
 		return origin
 	}
 	require.Equal(t, "image", woken(500*time.Millisecond), "after half a second")
-	assert.Equal(t, "cold", woken(1500*time.Millisecond), hasGone, "the boot of starved-hand-over-refuses")
+	origin := woken(1500 * time.Millisecond)
+	known.Bug(t, "starved-hand-over-refuses", func(t known.T) { assert.Equal(t, "image", origin) })
 }
