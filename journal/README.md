@@ -489,6 +489,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
+| [recheck-deadlocks-node](bugs/fixed/recheck-deadlocks-node.md) | C | One bad block could deadlock a node, which then ignored SIGTERM. | fixed |
 | [recover-after-remove](bugs/fixed/recover-after-remove.md) | C | `recover` through another node, straight after `remove`, said that the removed nodes must be removed. | fixed |
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |

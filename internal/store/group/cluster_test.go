@@ -43,6 +43,7 @@ type node struct {
 
 	host           atomic.Pointer[group.Host]
 	onDisk         atomic.Pointer[func(op, path string) error]
+	onOpen         atomic.Pointer[func()] // runs as a machine is opened
 	offline        atomic.Bool
 	atFloor        atomic.Bool // it has no room for new replicas
 	added, removed atomic.Int64
@@ -95,8 +96,13 @@ func (n *node) start() {
 	})
 	host, err := group.NewHost(group.Options{
 		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning,
-		Logger:    slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
-		Open:      func(_ group.ID, dir string) (group.Machine, error) { return grouptest.OpenList(fsys, dir) },
+		Logger: slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
+		Open: func(_ group.ID, dir string) (group.Machine, error) {
+			if hook := n.onOpen.Load(); hook != nil {
+				(*hook)()
+			}
+			return grouptest.OpenList(fsys, dir)
+		},
 		FreeBytes: func() (int64, error) { return freeBytes(fsys), nil },
 		SpareBytes: func(group.ID, int64) (int64, error) {
 			if n.atFloor.Load() {

@@ -101,6 +101,9 @@ func (f *fetch) replaceLog(copied wal.Contents) error {
 	f.host.checks.add(f.id)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if err == nil {
+		f.lastMembers = merged.Members
+	}
 	f.enqueue(f.load) // so that the machine adopts the patch before anyone peeks at it
 	f.tellMembers()
 	return err

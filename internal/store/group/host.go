@@ -203,10 +203,18 @@ func (h *Host) HasHad(matches func(ID) bool) bool {
 }
 
 // Members returns a group's membership without loading it. Only the first call may read the disk.
+// The others wait for no job, so a machine may call it while a job waits for the machine.
 func (h *Host) Members(id ID) (Members, error) {
 	s := h.find(id)
 	if s == nil || !s.holds() {
 		return Members{}, ErrUnknown
+	}
+	s.mu.Lock()
+	_, known := s.status()
+	last := s.lastMembers
+	s.mu.Unlock()
+	if !known && len(last.Voters) > 0 {
+		return publicMembers(last), nil
 	}
 	status, err := s.awaitStatus()
 	if err == nil && len(status.Members.Voters) == 0 {

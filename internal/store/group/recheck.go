@@ -59,6 +59,9 @@ func (s *slot) recheck() error {
 	}
 	opts := &s.host.opts
 	s.halt(errors.New("replica's data is being checked again"))
+	if err := s.readStatus(); err != nil { // or whoever asks for it would wait for the whole check
+		return err
+	}
 	if err := s.verifyMachine(); damage.Unsure(err) {
 		return err
 	} else if err != nil {

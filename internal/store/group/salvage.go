@@ -73,7 +73,9 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 	s.halt(errors.New("replica is being salvaged"))
 	old, fresh, err := s.salvageFolder(s.path(""), voters)
 	s.mu.Lock()
-	s.stored = nil
+	if s.stored = nil; err == nil {
+		s.lastMembers = fresh.Members
+	}
 	s.noteTie(false)
 	s.mu.Unlock()
 	s.host.checks.add(s.id, slices.DeleteFunc(old.Members.All(), func(id peer.ID) bool { return gone(id) || fresh.Members.Has(id) })...)

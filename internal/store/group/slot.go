@@ -44,7 +44,7 @@ type slot struct {
 	unreadable  int          // reads of the log that have failed in a row
 	ending      *wire.Status // of the replica on whose order it was destroyed, if that is known
 	heirs       *wal.Members // of a removed replica; nil until read
-	lastMembers wal.Members  // whom to ask if the log is lost with its header
+	lastMembers wal.Members  // whom to ask while the log is unread, or if it is lost with its header
 	missed      *wal.Members // the newest members that other nodes have named
 	stored      *wire.Status // of the unloaded replica; nil until read
 	mandate     core.Mandate // of a replica that has rested, until it is loaded
