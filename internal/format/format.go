@@ -22,8 +22,10 @@ const (
 	Oldest Level = 4
 	// Five is the first level that nodes announce.
 	Five Level = 5
+	// Six follows 62b2aab3, which is at Five.
+	Six Level = 6
 	// Current is the highest level that this program knows.
-	Current = Five
+	Current = Six
 )
 
 // ErrTooLow means that a replica runs a release that could not keep what was to be stored.

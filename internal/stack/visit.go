@@ -106,7 +106,7 @@ func (v Visit) Volume(part app.Part) (*volume.Store, error) {
 
 // VolumeLog takes batches of the current format, for a volume that is not mounted.
 func (v Visit) VolumeLog(part app.Part) (volume.Log, error) {
-	return v.user.Tenure().VolumeLog(part), v.user.Tenure().Level().Require(format.Current, "copying a volume")
+	return v.user.Tenure().VolumeLog(part), v.user.Tenure().Level().Require(format.Five, "copying a volume")
 }
 
 // Flush returns once all that the parts have written is committed.

@@ -130,7 +130,7 @@ func (l Lineage) save(ctx context.Context, name string, value any) error {
 		return err
 	}
 	return l.Bucket.Write(ctx, name, func(w io.Writer) error {
-		_, err := w.Write(append([]byte{byte(format.Current)}, encoded...))
+		_, err := w.Write(append([]byte{byte(format.Five)}, encoded...))
 		return err
 	})
 }
