@@ -8,6 +8,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Data and ownership | [archive-retires-by-record](design/archive-retires-by-record.md) | What is absent from the cluster may be lost, so it stays in the archive until a note says that it was removed. |
 | Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
@@ -240,7 +241,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [files-change-in-sleep](bugs/fixed/files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory. | fixed |
 | [backup-does-not-restore](bugs/fixed/backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | fixed |
 | [backup-follows-app-settings](bugs/fixed/backup-follows-app-settings.md) | A14 | A backup that was "saved" restored other characters, other generated values or an unfilled view | fixed |
+| [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
+| [archive-forgets-what-was-lost](bugs/fixed/archive-forgets-what-was-lost.md) | A | After `recover`, the archive forgot the apps, domains and tokens that were lost | fixed |
+| [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
+| [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
@@ -249,10 +254,13 @@ A closed one needed no fix, or has none and is a stated limit.
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
 | [long-deploy-loses-files](bugs/fixed/long-deploy-loses-files.md) | A | A deploy whose release command takes over an hour loses its files on every replica. | fixed |
+| [lost-link-restores-earlier-point](bugs/fixed/lost-link-restores-earlier-point.md) | A | The loss of an app's newest link passed as an earlier point | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
+| [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
+| [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/front/api"
 	"tidewell/internal/stack/archive"
 	"tidewell/internal/store/bucket"
@@ -33,7 +34,10 @@ func (n *node) newArchiver() error {
 	}
 	n.archiver = archive.New(archive.Options{
 		Bucket: store, Cluster: n.cluster, Stacks: n.stacks, Bundles: n.bundles, Logger: n.logger,
-		Roster: func(ctx context.Context) (archive.Roster, error) { return api.ReadRoster(ctx, n.cluster.Directory) },
+		Level: n.cluster.Members.Level,
+		Roster: func(ctx context.Context) (archive.Roster, directory.Retirements, error) {
+			return api.ReadRoster(ctx, n.cluster.Directory)
+		},
 	})
 	n.metrics.WatchArchive(n.archiver.Lag)
 	return nil

@@ -12,7 +12,7 @@ Only the choices were built, so the other ways have no measurements.
 | Two homes at once | Every name has its point, its base and its chain, and the highest point wins | One manifest that is replaced needs a conditional write, which not every S3 store has |
 | Where progress is kept | In the store, and for an hour in memory | A record in the log would need a claim of each sleeping stack |
 | Long chains | Begin again once the changes outgrow the volumes, or at 1,000 links | Merging would download all that the node has on its disk |
-| Deleting a chain | A day after the next is whole | At once, a former home could still add a link to it |
+| Deleting a chain | A day after [one that continues it](archive-retires-by-record.md) is whole | At once, a former home could still add a link to it |
 | Restoring | Rebuild the volumes aside, write them through a new stack's log, and record the release last | Installing a folder as a replica is quicker, but is one more way for a group to begin. As it is, half a restore is a first deploy that failed |
 | The key | Any random text, as age's passphrase with the least stretching | A public key would keep nodes from reading the archive, but they read their last link, and anyone with it could forge objects |
 | Names, domains and tokens | One object, read from the directory every 10 s | Uploading at each change would make those verbs wait for the store, or lose the change in a crash |
@@ -22,4 +22,4 @@ So `Follow` takes no index from the stream, and a seeded test leads between poin
 
 A token names apps by name. One that is restored beside a stranger's app of that name must not reach it, so the directory notes where each restored stack came from.
 
-**Not built.** Idle apps do not leave the local disks. Data is not read back after its upload; only a missing object is noticed, at the hourly listing. Bundles are never collected, nor is the note of a restored stack's origin.
+**Not built.** Idle apps do not leave the local disks. Bundles are never collected, nor is the note of a restored stack's origin.

@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,7 +30,11 @@ func archiveWord(c *harness.Cluster, word string) {
 
 func restoredWords(c *harness.Cluster, as string) string {
 	c.Tidewell("restore-cluster", "--app", "shop", "--as", as)
-	return c.Tidewell("run", as, "sh", "-c", "cd /data; echo $SECRET word-*")
+	return wordsOf(c, as)
+}
+
+func wordsOf(c *harness.Cluster, name string) string {
+	return c.Tidewell("run", name, "sh", "-c", "cd /data; echo $SECRET word-*")
 }
 
 func TestTheArchiveFollowsANodeThatGoesOnFromAnOldDisk(t *testing.T) {
@@ -49,6 +55,11 @@ func TestTheArchiveFollowsANodeThatGoesOnFromAnOldDisk(t *testing.T) {
 	archiveWord(c, "latest")
 	require.Equal(t, "word-first word-later word-latest", restoredWords(c, "copy"))
 	require.Less(t, c.Status("shop").Archive.Point, abandoned)
+
+	way := regexp.MustCompile(`--app shop\.\w+ --point \d+`).FindString(c.Tidewell("restore-cluster", "--app", "shop", "--as", "copy"))
+	require.NotEmpty(t, way, "the history that the node has lost is not named")
+	c.Tidewell(strings.Fields("restore-cluster --as other " + way)...)
+	require.Equal(t, "word-first word-lost", wordsOf(c, "other"))
 }
 
 func TestAnAppThatIsCalledArchivedCanBeRestored(t *testing.T) {

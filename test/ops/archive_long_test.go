@@ -85,3 +85,11 @@ func TestAThousandAppsComeBackFromS3(t *testing.T) {
 		require.Equal(t, []string{bundle, fmt.Sprint(i)}, []string{releases[0].Bundle, releases[0].Env["NUMBER"]})
 	}
 }
+
+func TestWritesThatACrashLeftWithoutAPointAreArchived(t *testing.T) {
+	t.Parallel()
+	c := crashAfterAWrite(t)
+	require.Eventually(t, func() bool { return c.Status("idle").Archive.Lag == 0 }, 3*time.Minute, time.Second)
+	c.Tidewell("restore-cluster", "--app", "idle", "--as", "copy")
+	require.Equal(t, "word-last", wordsOf(c, "copy"))
+}

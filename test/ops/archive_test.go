@@ -41,10 +41,7 @@ func fillShop(t *testing.T, c *harness.Cluster) (token string) {
 	}
 	c.Tidewell("rewind", "shop", "--to", "kept", "--yes")
 	awaitArchived(c, "shop")
-	c.Eventually("the domain is archived", func() bool {
-		listing, _ := c.API(c.Live()).ListArchive(c.Context(), client.ArchiveSource{App: "shop"})
-		return len(listing.Apps) == 1 && len(listing.Apps[0].Domains) == 1
-	})
+	awaitDomains(c, 1)
 	return token
 }
 

@@ -24,15 +24,20 @@ import (
 )
 
 // ReadRoster is archive.Options.Roster.
-func ReadRoster(ctx context.Context, dir *directory.Directory) (archive.Roster, error) {
+func ReadRoster(ctx context.Context, dir *directory.Directory) (archive.Roster, directory.Retirements, error) {
 	tokens, err := token.Store{Directory: dir}.Export(ctx)
 	roster := archive.Roster{Apps: map[app.ID]bool{}, Domains: map[string]app.ID{}, Tokens: tokens}
-	return roster, cmp.Or(err,
+	err = cmp.Or(err,
 		dir.SurveyApps(ctx, nil, func(entry directory.App) { roster.Apps[entry.ID] = true }),
 		dir.Walk(ctx, route.DomainKey(""), func(entry directory.Entry) error {
 			roster.Domains[strings.TrimPrefix(entry.Key, route.DomainKey(""))] = app.ID(entry.Value)
 			return nil
 		}))
+	if err != nil {
+		return roster, nil, err
+	}
+	retired, err := dir.Retirements(ctx)
+	return roster, retired, err
 }
 
 // openLineage finds the only one that has the app, or with no app the only other cluster's, unless the source names one.
@@ -53,7 +58,9 @@ func (a *API) openLineage(ctx context.Context, source client.ArchiveSource) (arc
 		ids, err := archive.Lineage{Bucket: store, Name: folder.Name}.Stored(ctx)
 		if err != nil {
 			return archive.Lineage{}, err
-		} else if slices.ContainsFunc(ids, func(id app.ID) bool { return id.Name() == source.App || source.App == "" && folder.Name != own }) {
+		} else if slices.ContainsFunc(ids, func(id app.ID) bool {
+			return archive.Matches(id, source.App) || source.App == "" && (folder.Name != own || source.OwnToo)
+		}) {
 			names = append(names, folder.Name)
 		}
 	}
@@ -76,38 +83,48 @@ func (a *API) readRoster(r *http.Request) (source client.ArchiveSource, lineage 
 	return source, lineage, roster, err
 }
 
-func (a *API) listArchive(w http.ResponseWriter, r *http.Request) error {
-	source, lineage, roster, err := a.readRoster(r)
-	listing := client.ArchiveListing{Lineage: lineage.Name}
-	if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) { // it must not take the apps with it
-		listing.NoRoster, roster = err.Error(), archive.Roster{}
-	} else if err != nil {
-		return err
-	}
-	domains := map[app.ID][]string{}
-	for host, id := range roster.Domains {
-		domains[id] = append(domains[id], host)
-	}
-	ids, err := lineage.Choose(r.Context(), roster, source.App)
-	for _, id := range ids {
-		listing.Apps = append(listing.Apps, client.ArchivedApp{ID: id, Domains: domains[id]})
-	}
-	return Answer(w, listing, err)
-}
-
 func (a *API) restoreTokens(w http.ResponseWriter, r *http.Request) error {
+	ctx := r.Context()
 	_, _, roster, err := a.readRoster(r)
 	if err != nil {
 		return err
 	}
-	return Answer(w, struct{}{}, a.tokens().Import(r.Context(), roster.Tokens, func(name string) (bool, error) {
-		entry, err := a.Cluster.Directory.Lookup(r.Context(), name)
-		if errors.Is(err, directory.ErrNotFound) {
-			return false, nil
+	granted := roster.Granted()
+	outcome, err := a.tokens().Import(ctx, roster.Tokens, func(name string) (token.Owner, error) {
+		here, err := a.holderOf(ctx, name)
+		switch {
+		case err != nil, here.ID == "", granted[here.ID], granted[here.origin] && here.origin.Name() == name:
+			return token.OwnOrFree, err
+		case a.summaries(ctx, []directory.App{here.App})[here.ID].Version == 0:
+			return token.Undecided, nil
 		}
-		origin, originErr := a.originOf(r.Context(), entry.ID)
-		return !roster.Apps[origin] || origin.Name() != name, cmp.Or(err, originErr)
-	}))
+		return token.Stranger, nil
+	})
+	return Answer(w, outcome, err)
+}
+
+// holder is the app that has a name in this cluster, if any, and the archived one that it was restored from.
+type holder struct {
+	directory.App
+	origin app.ID
+}
+
+func (a *API) holderOf(ctx context.Context, name string) (here holder, err error) {
+	if here.App, err = a.Cluster.Directory.Lookup(ctx, name); errors.Is(err, directory.ErrNotFound) {
+		return holder{}, nil
+	} else if err == nil {
+		here.origin, err = a.originOf(ctx, here.ID)
+	}
+	return here, err
+}
+
+// retireOrigin keeps a repeated restore from bringing back an app that it made, and that is being destroyed.
+func (a *API) retireOrigin(ctx context.Context, id app.ID) error {
+	origin, err := a.originOf(ctx, id)
+	if err != nil || origin == unfinished || origin.Name() != id.Name() {
+		return err
+	}
+	return a.Cluster.Directory.Retire(ctx, directory.AppKey(id.Name()), string(origin))
 }
 
 // originKey holds the archived stack that one was restored from, so that its domains and tokens go to no other of that name.
@@ -160,7 +177,7 @@ func (a *API) fillFromArchive(call stackCall) (point client.Point, _ error) {
 	if state, err := a.Stacks.Confirmed(ctx, call.id); err != nil {
 		return point, err
 	} else if len(state.Releases) > 0 {
-		if origin, err := a.originOf(ctx, call.id); origin != asked.ID {
+		if origin, err := a.originOf(ctx, call.id); origin != asked.ID || asked.Point != 0 {
 			return point, cmp.Or(err, verb.ErrDeployed)
 		}
 		return point, nil
@@ -169,7 +186,7 @@ func (a *API) fillFromArchive(call stackCall) (point client.Point, _ error) {
 	if err != nil {
 		return point, err
 	}
-	err = lineage.Fetch(ctx, asked.ID, a.Bundles, func(fetched archive.Copy) error {
+	err = lineage.Fetch(ctx, asked.ID, asked.Point, a.Bundles, func(fetched archive.Copy) error {
 		release := fetched.Release
 		point = describePoint(fetched.Point)
 		release.Note = fmt.Sprintf("from the archive: v%d of %s, as of %s", release.Version, asked.ID.Name(), point.Time.Format(time.RFC3339))

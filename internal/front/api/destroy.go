@@ -93,7 +93,7 @@ func (a *API) checkLost(ctx context.Context, entry directory.App, by caller) err
 func (a *API) giveUpNames(ctx context.Context, id app.ID) error {
 	entry, err := a.Cluster.Directory.Lookup(ctx, id.Name())
 	if entry.ID == id {
-		err = a.Cluster.Directory.EndTenure(ctx, entry)
+		err = errors.Join(a.retireOrigin(ctx, id), a.Cluster.Directory.EndTenure(ctx, entry))
 	}
 	if err != nil && !errors.Is(err, directory.ErrNotFound) {
 		return fmt.Errorf("free the name: %w", err)

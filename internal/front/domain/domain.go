@@ -99,7 +99,7 @@ func (k *Keeper) Remove(ctx context.Context, id app.ID, host string) error {
 			return fmt.Errorf("the app must give it up first, or be destroyed: %w", err)
 		}
 		failpoint.Hit("domain.given-up")
-		return nil
+		return k.cluster.Directory.Retire(ctx, route.DomainKey(host), string(id))
 	})
 }
 

@@ -5,13 +5,13 @@
 package token
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -91,44 +91,6 @@ func (s Store) put(ctx context.Context, grant Grant, hash [sha256.Size]byte) err
 	return err
 }
 
-// Export returns each token as it is stored, without the names that have passed to another owner.
-func (s Store) Export(ctx context.Context) (exported [][]byte, _ error) {
-	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
-		var found stored
-		failure := cbor.Unmarshal(entry.Value, &found)
-		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
-			tenure, err := s.Directory.Tenure(ctx, name)
-			failure = errors.Join(failure, err)
-			return tenure != found.Grant.Tenures[name]
-		})
-		found.Grant.Tenures = nil
-		value, err := cbor.Marshal(found)
-		exported = append(exported, value)
-		return errors.Join(failure, err)
-	})
-	return exported, err
-}
-
-// Import stores the exported tokens whose names are free, without the apps that are now a stranger's.
-func (s Store) Import(ctx context.Context, exported [][]byte, isStrangers func(name string) (bool, error)) error {
-	for _, value := range exported {
-		var found stored
-		failure := cbor.Unmarshal(value, &found)
-		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
-			is, err := isStrangers(name)
-			failure = errors.Join(failure, err)
-			return is
-		})
-		if failure == nil {
-			failure = s.put(ctx, found.Grant, found.Hash)
-		}
-		if failure != nil && !errors.Is(failure, ErrExists) {
-			return failure
-		}
-	}
-	return nil
-}
-
 // Lookup returns a token's grant, or ErrUnknown.
 func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 	name, _, ok := strings.Cut(token, ".")
@@ -142,9 +104,15 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 	return found.Grant, err
 }
 
-// Revoke ends the token of the given name.
+// Revoke ends the token of the given name, so that no restore brings it back. That holds even with ErrUnknown.
 func (s Store) Revoke(ctx context.Context, name string) error {
-	if _, err := s.get(ctx, name); err != nil {
+	found, err := s.get(ctx, name)
+	if errors.Is(err, ErrUnknown) && app.CheckName(name) == nil {
+		return cmp.Or(s.Directory.Retire(ctx, keyPrefix+name, absentToken), err)
+	} else if err != nil {
+		return err
+	}
+	if err := s.Directory.Retire(ctx, keyPrefix+name, found.holder()); err != nil {
 		return err
 	}
 	return s.Directory.Delete(ctx, keyPrefix+name, directory.AnyVersion)

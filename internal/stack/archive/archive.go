@@ -5,7 +5,8 @@
 //	LINEAGE/roster                          the apps, domains and tokens
 //	LINEAGE/files/DIGEST                    a release's bundle
 //	LINEAGE/apps/ID/POINT-FROM-FIRST.data   a volume.Delta for each volume that differs from point FROM
-//	LINEAGE/apps/ID/POINT-FROM-FIRST.link   that point and its release; written last
+//	LINEAGE/apps/ID/POINT-FROM-FIRST.link   that point and its release; written once the data has been read back
+//	LINEAGE/apps/ID/newest                  names the newest link, so that its loss is noticed
 //
 // Links form a chain back to FIRST, whose FROM is 0. A name fixes its content, so two nodes may upload one stack at once.
 package archive
@@ -57,6 +58,12 @@ type link struct {
 	// Links and Bytes count the chain after its first link.
 	Links int   `cbor:"4,keyasint"`
 	Bytes int64 `cbor:"5,keyasint"`
+	// Continues has the last links of the earlier chains that this point is known to descend from. No other chain is ever deleted.
+	Continues []place `cbor:"6,keyasint,omitempty" level:"6,optional"`
+	// Nonce is that of an epoch whose history has the point.
+	Nonce uint64 `cbor:"7,keyasint,omitempty" level:"6,optional"`
+	// Checked says that the release's files were compared with their digests.
+	Checked bool `cbor:"8,keyasint,omitempty" level:"6,optional"`
 }
 
 func (l link) point() ledger.Point {
@@ -71,6 +78,8 @@ func (l Lineage) folderOf(id app.ID) string { return path.Join(l.Name, "apps", s
 func (l Lineage) pathOf(id app.ID, p place) string {
 	return path.Join(l.folderOf(id), fmt.Sprintf("%d-%d-%d", p.Point, p.From, p.First))
 }
+
+func (l Lineage) newestPath(id app.ID) string { return path.Join(l.folderOf(id), "newest") }
 
 func (l Lineage) filesPath(digest string) string { return path.Join(l.Name, "files", digest) }
 
@@ -108,6 +117,30 @@ func (l Lineage) readLink(ctx context.Context, id app.ID, p place) (link, error)
 	found := link{place: p}
 	err := l.load(ctx, l.pathOf(id, p)+linkSuffix, &found)
 	return found, err
+}
+
+// lastLinks returns the links that no other builds on, the newest first.
+func lastLinks(objects []object) (last []object) {
+	builtOn := map[[2]uint64]bool{}
+	for _, o := range objects {
+		if o.isLink() {
+			if builtOn[[2]uint64{o.First, o.From}] = true; !builtOn[[2]uint64{o.First, o.Point}] {
+				last = append(last, o)
+			}
+		}
+	}
+	return last
+}
+
+// ownLine leaves out each other chain that may hold writes which a link's history lacks.
+func ownLine(newest link, objects []object) []object {
+	rivals := map[uint64]bool{}
+	for _, last := range lastLinks(objects) {
+		if last.First != newest.place.First && !slices.Contains(newest.Continues, last.place) {
+			rivals[last.First] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(objects), func(o object) bool { return rivals[o.First] })
 }
 
 // superseded lists the chains before one that has been whole for longer than any upload lasts. That of the newest link is never among them.

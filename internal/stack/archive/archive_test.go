@@ -56,33 +56,6 @@ func TestALinkBuildsOnlyOnAPointOfThisHistory(t *testing.T) {
 	}
 }
 
-func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store, err := bucket.Open(t.TempDir(), "key")
-		require.NoError(t, err)
-		ctx, l := t.Context(), Lineage{store, "own"}
-		a := &Archiver{Options: Options{Roster: func(context.Context) (Roster, error) { return Roster{}, nil }}, lineage: l}
-		chosen := func() []app.ID {
-			roster, err := l.Roster(ctx)
-			require.NoError(t, err)
-			ids, err := l.Choose(ctx, roster, "")
-			require.NoError(t, err)
-			return ids
-		}
-		saved, err := a.saveRoster(ctx)
-		require.NoError(t, err)
-		require.Equal(t, rosterEvery, saved.pause())
-		time.Sleep(time.Second)
-		brief := link{At: ledger.Points{{ID: 1, UnixMS: time.Now().UnixMilli()}}}
-		require.NoError(t, l.save(ctx, l.pathOf("brief.a", place{Point: 1, First: 1})+linkSuffix, brief))
-		require.Equal(t, []app.ID{"brief.a"}, chosen())
-		time.Sleep(rosterEvery)
-		_, err = a.saveRoster(ctx)
-		require.NoError(t, err)
-		require.Empty(t, chosen())
-	})
-}
-
 func TestAnEarlierAppOfANameDoesNotStandInForADamagedOne(t *testing.T) {
 	for _, ids := range [][]app.ID{{"shop.a", "shop.b"}, {"shop.b", "shop.a"}} {
 		for _, damaged := range ids {
@@ -98,13 +71,10 @@ func TestAnEarlierAppOfANameDoesNotStandInForADamagedOne(t *testing.T) {
 				}
 				require.NoError(t, os.Chtimes(filepath.Join(dir, name), made, made))
 			}
-			chosen, err := l.Choose(t.Context(), Roster{UnixMS: 9000}, "shop")
-			require.NoError(t, err)
-			require.Equal(t, ids[1:], chosen, "both were destroyed, and %s is damaged", damaged)
+			require.Equal(t, ids[1], Choose(catalog(t, l, Roster{UnixMS: 9000}))["shop"].ID, "both were destroyed, and %s is damaged", damaged)
 			if damaged == ids[1] {
-				chosen, err = l.Choose(t.Context(), Roster{UnixMS: 1500, Apps: map[app.ID]bool{ids[0]: true}}, "")
-				require.NoError(t, err)
-				require.Equal(t, ids[:1], chosen, "a copy of the archive has later dates, so they cannot overrule the roster")
+				roster := Roster{UnixMS: 1500, Apps: map[app.ID]bool{ids[0]: true}}
+				require.Equal(t, ids[0], Choose(catalog(t, l, roster))["shop"].ID, "a copy of the archive has later dates, so they cannot overrule the roster")
 			}
 		}
 	}
@@ -126,4 +96,36 @@ func TestANodeLeavesALineageThatTheClusterHasLost(t *testing.T) {
 		require.Len(t, steps, 3)
 		require.Equal(t, []string{"begin old", "end old", "begin new"}, []string{<-steps, <-steps, <-steps})
 	})
+}
+
+func TestOnlyAChainThatTheNewestDescendsFromIsDeleted(t *testing.T) {
+	now := time.Now()
+	long := now.Add(-oldChainsStay - time.Second)
+	old := slices.Concat(linkAt(2, 1, 1, long), linkAt(1, 0, 1, long))
+	stored := link{place: old[0].place, At: ledger.Points{{ID: 2, UnixMS: 2}}, Nonce: 7, Links: mostLinks}
+	deleted := func(nonce uint64, objects []object, points ...ledger.Point) []object {
+		state := ledger.State{Nonce: nonce, History: ledger.History{Points: append(points, ledger.Point{ID: 5, UnixMS: 5})}}
+		next, _ := nextLink(stored, state)
+		next.Continues = continuedBy(next, stored, state)
+		return superseded(ownLine(next, slices.Concat(linkAt(5, 0, 5, long), objects)), now)
+	}
+	require.Equal(t, old, deleted(8, old, stored.point()))
+	require.Equal(t, old, deleted(7, old), "the point was thinned out within its epoch")
+	require.Empty(t, deleted(8, old), "the log went back, and grew past the stored point")
+	require.Empty(t, deleted(8, old, ledger.Point{ID: 2, UnixMS: 3}), "another point has that number")
+	require.Empty(t, deleted(8, slices.Concat(linkAt(3, 2, 1, long), old), stored.point()), "a former home added to the old chain")
+}
+
+func TestNoEarlierPointStandsInForALostLink(t *testing.T) {
+	a, ctx := archiverInFolder(t), t.Context()
+	first, second := link{place: place{Point: 1, First: 1}}, link{place: place{Point: 2, From: 1, First: 1}}
+	require.NoError(t, a.saveLink(ctx, "shop.a", first))
+	require.NoError(t, a.saveLink(ctx, "shop.a", second))
+	require.NoError(t, a.lineage.Bucket.Remove(ctx, a.lineage.pathOf("shop.a", second.place)+linkSuffix))
+	_, err := a.lineage.linkTo(ctx, "shop.a", 0)
+	require.ErrorIs(t, err, bucket.ErrMissing)
+	require.ErrorContains(t, err, "2-1-1.link")
+	asked, err := a.lineage.linkTo(ctx, "shop.a", 1)
+	require.NoError(t, err)
+	require.Equal(t, first.place, asked.place)
 }

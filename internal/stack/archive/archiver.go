@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,12 +14,12 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
-	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/bucket"
 	"tidewell/internal/wait"
 )
@@ -26,6 +27,7 @@ import (
 const (
 	uploadsAtOnce = 4
 	retryPause    = 2 * time.Second
+	lookEvery     = 5 * time.Second
 	surveyEvery   = 10 * time.Minute
 )
 
@@ -35,18 +37,22 @@ type Options struct {
 	Cluster *cluster.Cluster
 	Stacks  *stack.Manager
 	Bundles *bundle.Store
-	// Roster reads all but its Time.
-	Roster func(context.Context) (Roster, error)
+	// Roster reads the directory's apps, domains and tokens, and after them its notes of what was removed.
+	Roster func(context.Context) (Roster, directory.Retirements, error)
+	// Level is the lowest of the cluster's nodes.
+	Level  func() format.Level
 	Logger *slog.Logger
 }
 
 // Archiver uploads the points of the stacks that are at home on one node. Nothing ever waits for it.
 type Archiver struct {
 	Options
-	lineage     Lineage // changes only while nothing is uploaded
-	storedFiles *expirable.LRU[string, struct{}]
+	lineage     Lineage                          // changes only while nothing is uploaded
+	storedFiles *expirable.LRU[string, []string] // the lenders of each bundle that was read back
+	savedRoster Roster                           // in case the store loses it
 	queued      chan struct{}
 	keyFits     atomic.Bool
+	wasLost     sync.Map // by peer.ID, as isFirstUp first found it
 
 	mu        sync.Mutex
 	queue     []app.ID
@@ -59,13 +65,14 @@ type progress struct {
 	// due is when the oldest point that waits was noted, and dueAgain the oldest since its upload began.
 	due, dueAgain time.Time
 	failure       error
+	lacks         unpointed
 }
 
 // New returns an Archiver that takes notes until it runs.
 func New(opts Options) *Archiver {
 	return &Archiver{
 		Options: opts, stacks: map[app.ID]*progress{}, queued: make(chan struct{}, uploadsAtOnce),
-		storedFiles: expirable.NewLRU[string, struct{}](1<<16, nil, oldChainsStay),
+		storedFiles: expirable.NewLRU[string, []string](1<<16, nil, oldChainsStay),
 	}
 }
 
@@ -76,7 +83,7 @@ func (a *Archiver) Run(ctx context.Context) {
 
 func (a *Archiver) runUnder(ctx context.Context, lineage string) {
 	a.mu.Lock()
-	a.lineage = Lineage{a.Bucket, lineage}
+	a.lineage, a.savedRoster = Lineage{a.Bucket, lineage}, Roster{}
 	for _, p := range a.stacks {
 		p.head = head{}
 	}
@@ -87,33 +94,40 @@ func (a *Archiver) runUnder(ctx context.Context, lineage string) {
 		workers.Go(func() { a.work(ctx) })
 	}
 	workers.Go(func() { a.keepRoster(ctx) })
-	for ok := true; ok; ok = wait.For(ctx, a.Stacks.ChoreGap(surveyEvery)) {
-		for _, id := range a.Stacks.Held() {
-			a.survey(ctx, id)
+	a.survey(ctx)
+}
+
+// survey notes every stack now and then, and whenever a node that shares one has gone or come back.
+// In between it notes those that wait for a point.
+func (a *Archiver) survey(ctx context.Context) {
+	var due time.Time
+	for ok := true; ok; ok = wait.For(ctx, lookEvery) {
+		for node, lost := range a.wasLost.Range {
+			if a.Cluster.Members.Lost(node.(peer.ID), 0) != lost {
+				a.wasLost.Delete(node)
+				due = time.Time{}
+			}
+		}
+		ids := a.awaitingPoints()
+		if time.Now().After(due) {
+			ids, due = a.Stacks.Held(), time.Now().Add(a.Stacks.ChoreGap(surveyEvery))
+		}
+		for _, id := range ids {
+			a.Note(id)
 		}
 	}
 }
 
-// survey makes up for a lost note, and for the point that an upgrade or a deploy that was cut short has not made.
-func (a *Archiver) survey(ctx context.Context, id app.ID) {
-	state, err := a.Stacks.Peek(id)
-	if err != nil || !a.answersFor(id, state) {
-		return
-	}
-	release, deployed := state.Release()
-	crashed := state.Open && !a.Stacks.Active(id) // a seal would keep it from being booted ahead, which makes a point too
-	lacksPoint := !crashed && state.DiffersFromNewestPoint() && time.Since(state.History.Newest().Time()) > surveyEvery/2
-	if lacksPoint && deployed && release.KeepsHistoryFor() != app.NoHistory && !slices.ContainsFunc(a.Stacks.Replicas(id), a.isTooOld) {
-		ctx, cancel := context.WithTimeout(ctx, time.Minute)
-		defer cancel()
-		if _, err := verb.Mark(ctx, a.Stacks, id, app.AfterWrites, ""); err != nil {
-			a.Logger.Warn("no point could be made for the archive", "stack", id, "error", err)
+func (a *Archiver) awaitingPoints() (ids []app.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id, p := range a.stacks {
+		if p.lacks.isLate() {
+			ids = append(ids, id)
 		}
 	}
-	a.Note(id)
+	return ids
 }
-
-func (a *Archiver) isTooOld(node peer.ID) bool { return a.Cluster.Members.LevelOf(node) < format.Five }
 
 // answersFor reports whether this node is the stack's home, or the next in line while that is gone.
 func (a *Archiver) answersFor(id app.ID, state ledger.Hint) bool {
@@ -125,11 +139,15 @@ func (a *Archiver) answersFor(id app.ID, state ledger.Hint) bool {
 }
 
 func (a *Archiver) isFirstUp(nodes []peer.ID) bool {
-	at := slices.IndexFunc(nodes, func(node peer.ID) bool { return !a.Cluster.Members.Lost(node, 0) })
+	at := slices.IndexFunc(nodes, func(node peer.ID) bool {
+		lost := a.Cluster.Members.Lost(node, 0)
+		a.wasLost.LoadOrStore(node, lost)
+		return !lost
+	})
 	return at >= 0 && nodes[at] == a.Cluster.Peers.Self()
 }
 
-// Note says that a stack may have a new point. It does not block.
+// Note says that a stack may have a new point or a new home. It does not block.
 func (a *Archiver) Note(id app.ID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -152,35 +170,36 @@ func (a *Archiver) enqueue(id app.ID) {
 
 func (a *Archiver) work(ctx context.Context) {
 	for ctx.Err() == nil {
-		id, last, found := a.take()
+		id, p, found := a.take()
 		if !found {
 			_ = wait.On(ctx, a.queued)
 			continue
 		}
 		state, err := a.Stacks.Peek(id)
 		if errors.Is(err, stack.ErrUnknown) || err == nil && !a.answersFor(id, state) {
-			last, err = head{}, nil
+			p, err = progress{}, nil
 		} else if err == nil {
-			last, err = a.upload(ctx, id, last)
+			p.lacks = a.makeLatePoint(ctx, id, state, p.lacks)
+			p.head, err = a.upload(ctx, id, p.head)
 		}
-		if a.finish(id, last, err); err != nil {
+		if a.finish(id, p.head, p.lacks, err); err != nil {
 			wait.For(ctx, retryPause)
 		}
 	}
 }
 
-func (a *Archiver) take() (id app.ID, last head, found bool) {
+func (a *Archiver) take() (id app.ID, _ progress, found bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.queue) == 0 {
-		return "", head{}, false
+		return "", progress{}, false
 	}
 	id, a.queue = a.queue[0], a.queue[1:]
 	a.stacks[id].dueAgain = time.Time{}
-	return id, a.stacks[id].head, true
+	return id, *a.stacks[id], true
 }
 
-func (a *Archiver) finish(id app.ID, last head, err error) {
+func (a *Archiver) finish(id app.ID, last head, lacks unpointed, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	p := a.stacks[id]
@@ -191,14 +210,14 @@ func (a *Archiver) finish(id app.ID, last head, err error) {
 		a.storedFiles.Purge()
 	}
 	last.Release = app.Release{} // it may be large
-	if p.head, p.failure = last, err; !p.due.IsZero() {
+	if p.head, p.lacks, p.failure = last, lacks, err; !p.due.IsZero() {
 		a.enqueue(id)
-	} else if last.point().ID == 0 {
+	} else if last.point().ID == 0 && lacks.since.IsZero() {
 		delete(a.stacks, id)
 	}
 }
 
-// Lag returns how long the oldest point or roster has waited for this node.
+// Lag returns how long the oldest point, roster or write that is late for a point has waited for this node.
 func (a *Archiver) Lag() (lag time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -208,7 +227,9 @@ func (a *Archiver) Lag() (lag time.Duration) {
 		}
 	}
 	for _, p := range a.stacks {
-		note(p.due)
+		if note(p.due); p.lacks.isLate() {
+			note(p.lacks.since)
+		}
 	}
 	note(a.rosterDue)
 	return lag
@@ -216,13 +237,19 @@ func (a *Archiver) Lag() (lag time.Duration) {
 
 // Status is what this node knows, without asking the store.
 func (a *Archiver) Status(id app.ID) (status app.Archived) {
-	state, _ := a.Stacks.Peek(id)
+	active := a.Stacks.Active(id)
+	state, err := a.Stacks.Peek(id)
+	if err != nil {
+		return app.Archived{Failure: err.Error()}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var stored ledger.Point
+	var lacks unpointed
 	if p := a.stacks[id]; p != nil {
-		if stored = p.point(); p.failure != nil {
-			status.Failure = p.failure.Error()
+		stored, lacks = p.point(), p.lacks
+		if err := cmp.Or(p.failure, lacks.refusal); err != nil {
+			status.Failure = err.Error()
 		}
 	}
 	if status.Point = stored.ID; stored.ID != 0 {
@@ -236,6 +263,8 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 		status.Failure = "the app has no point to upload: see `tidewell history`"
 	} else if release, _ := state.Release(); release.Version != state.History.Newest().Version {
 		status.Lag = max(time.Since(release.Created), time.Millisecond)
+	} else if state.DiffersFromNewestPoint() && (!active || lacks.isLate()) { // the log does not say when they were written
+		status.Lag = max(time.Since(state.History.Newest().Time()), time.Millisecond)
 	}
 	return status
 }

@@ -2,9 +2,8 @@ package archive
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
-	"maps"
 	"path/filepath"
 	"slices"
 
@@ -15,69 +14,37 @@ import (
 	"tidewell/internal/store/volume"
 )
 
-// Stored lists the stacks that have data here, destroyed or not.
-func (l Lineage) Stored(ctx context.Context) (ids []app.ID, _ error) {
-	folders, err := l.Bucket.List(ctx, l.folderOf(""))
-	for _, folder := range folders {
-		ids = append(ids, app.ID(folder.Name))
+// linkTo returns the link of the point with that number. For 0 it is the newest that was uploaded, and no earlier one stands in.
+func (l Lineage) linkTo(ctx context.Context, id app.ID, number uint64) (link, error) {
+	var noted place // read first, since an upload may be under way
+	if err := l.load(ctx, l.newestPath(id), &noted); err != nil && !isLost(err) {
+		return link{}, err
 	}
-	return ids, err
-}
-
-// Choose returns the last stack that had a name. With no name it returns each that the roster has, and each that is newer than the roster.
-func (l Lineage) Choose(ctx context.Context, roster Roster, name string) ([]app.ID, error) {
-	stored, err := l.Stored(ctx)
-	if err != nil {
-		return nil, err
-	}
-	chosen, asOf := map[string]app.ID{}, map[string]int64{}
-	for id := range roster.Apps {
-		if name == "" || name == id.Name() {
-			chosen[id.Name()], asOf[id.Name()] = id, roster.UnixMS
-		}
-	}
-	for _, id := range stored {
-		if roster.Apps[id] || name != "" && name != id.Name() {
-			continue
-		}
-		at, damaged, err := l.lastSeen(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		counts := name != "" || at > roster.UnixMS
-		if damaged { // it fails by name, and alone
-			counts = !roster.Apps[chosen[id.Name()]]
-		}
-		if counts && at > asOf[id.Name()] {
-			chosen[id.Name()], asOf[id.Name()] = id, at
-		}
-	}
-	return slices.Sorted(maps.Values(chosen)), nil
-}
-
-// lastSeen returns the time of a stack's newest point, or 0. For a damaged link it is when the store got that.
-func (l Lineage) lastSeen(ctx context.Context, id app.ID) (unixMS int64, damaged bool, _ error) {
-	objects, err := l.objectsOf(ctx, id)
-	at := slices.IndexFunc(objects, object.isLink)
-	if err != nil || at < 0 {
-		return 0, false, err
-	}
-	newest, err := l.readLink(ctx, id, objects[at].place)
-	if errors.Is(err, bucket.ErrDamaged) {
-		return max(objects[at].Written.UnixMilli(), 1), true, nil
-	}
-	return newest.point().UnixMS, false, err
-}
-
-func (l Lineage) newest(ctx context.Context, id app.ID) (link, error) {
 	objects, err := l.objectsOf(ctx, id)
 	if err != nil {
 		return link{}, err
 	}
-	return l.newestOf(ctx, id, objects)
+	at := slices.IndexFunc(objects, func(o object) bool { return o.isLink() && (number == 0 || o.Point == number) })
+	switch {
+	case at < 0 && number != 0:
+		return link{}, fmt.Errorf("%w: the archive has none of %s with the number %d", ledger.ErrNoPoint, id, number)
+	case at < 0:
+		return link{}, errNothing
+	case number == 0 && noted.Point > objects[at].Point:
+		return link{}, fmt.Errorf("read %s from the archive: %w; `--app %s --point %d` restores an earlier point", l.pathOf(id, noted)+linkSuffix, bucket.ErrMissing, id, objects[at].Point)
+	}
+	return l.readLink(ctx, id, objects[at].place)
 }
 
-// Copy is a stack's newest point, on this node.
+// chainTo returns the links that lead to one, which comes first.
+func (l Lineage) chainTo(ctx context.Context, id app.ID, last link) (chain []link, err error) {
+	for chain = []link{last}; err == nil && last.place.From != 0; chain = append(chain, last) {
+		last, err = l.readLink(ctx, id, last.Previous)
+	}
+	return chain, err
+}
+
+// Copy is a stack's point, on this node.
 type Copy struct {
 	Point   ledger.Point
 	Release app.Release
@@ -85,12 +52,13 @@ type Copy struct {
 }
 
 // Fetch puts the release's files in bundles, and passes the rest to use once all of it has been read and checked.
-func (l Lineage) Fetch(ctx context.Context, id app.ID, bundles *bundle.Store, use func(Copy) error) error {
-	newest, err := l.newest(ctx, id)
-	chain := []link{newest}
-	for at := newest; err == nil && at.place.From != 0; chain = append(chain, at) {
-		at, err = l.readLink(ctx, id, at.Previous)
+// The number 0 stands for the newest point.
+func (l Lineage) Fetch(ctx context.Context, id app.ID, number uint64, bundles *bundle.Store, use func(Copy) error) error {
+	newest, err := l.linkTo(ctx, id, number)
+	if err != nil {
+		return err
 	}
+	chain, err := l.chainTo(ctx, id, newest)
 	if err != nil {
 		return err
 	}

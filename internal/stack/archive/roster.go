@@ -1,17 +1,22 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/store/bucket"
+	"tidewell/internal/format"
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/token"
 	"tidewell/internal/wait"
 )
 
@@ -21,12 +26,75 @@ const (
 	rosterEvery, pausePerEntry = 10 * time.Second, time.Millisecond
 )
 
-// Roster is what the directory held at a time.
+// Roster is what the directory held at a time, and what it had lost by then.
+// Domains and Tokens keep an entry until it is removed on purpose, and a destroyed app keeps its domains until another takes them.
 type Roster struct {
 	UnixMS  int64             `cbor:"1,keyasint"`
 	Apps    map[app.ID]bool   `cbor:"2,keyasint"`
 	Domains map[string]app.ID `cbor:"3,keyasint"`
 	Tokens  [][]byte          `cbor:"4,keyasint"`
+	// SinceMS is the time from which every removal has left a note. It is zero while a node's release leaves none.
+	SinceMS   int64           `cbor:"5,keyasint,omitempty" level:"6,optional"`
+	Destroyed map[app.ID]bool `cbor:"6,keyasint,omitempty" level:"6,optional"`
+	// Lost and LostTokens have left the directory with no note.
+	Lost       map[app.ID]bool `cbor:"7,keyasint,omitempty" level:"6,optional"`
+	LostTokens []string        `cbor:"8,keyasint,omitempty" level:"6,optional"`
+}
+
+// inherit adds to a reading of the directory all that the last roster had and nobody has removed.
+func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
+	r.Destroyed, r.Lost = map[app.ID]bool{}, map[app.ID]bool{}
+	maps.Copy(r.Destroyed, last.Destroyed)
+	for _, id := range retired.Destroyed() {
+		r.Destroyed[id] = true
+	}
+	if r.SinceMS = cmp.Or(last.SinceMS, r.UnixMS); last.SinceMS == 0 {
+		return nil
+	}
+	for _, apps := range []map[app.ID]bool{last.Apps, last.Lost} {
+		for id := range apps {
+			if !r.Apps[id] && !r.Destroyed[id] {
+				r.Lost[id] = true
+			}
+		}
+	}
+	for host, id := range last.Domains {
+		if r.Domains[host] == "" && !retired.Has(route.DomainKey(host), string(id)) {
+			r.Domains[host] = id
+		}
+	}
+	lost, err := token.Lost(last.Tokens, r.Tokens, retired)
+	r.Tokens, r.LostTokens = slices.AppendSeq(r.Tokens, maps.Values(lost)), slices.Sorted(maps.Keys(lost))
+	return err
+}
+
+// Granted returns the stacks that the tokens' names stand for.
+func (r Roster) Granted() map[app.ID]bool {
+	byName, granted := map[string]app.ID{}, map[app.ID]bool{}
+	for _, apps := range []map[app.ID]bool{r.Lost, r.Apps} {
+		for id := range apps {
+			byName[id.Name()] = id
+		}
+	}
+	for _, id := range byName {
+		granted[id] = true
+	}
+	return granted
+}
+
+// fateOf takes the time of a stack's last point, or 0 if that is not known.
+func (r Roster) fateOf(id app.ID, pointMS int64) Fate {
+	switch {
+	case r.Destroyed[id]:
+		return Destroyed
+	case r.Lost[id]:
+		return Lost
+	case r.Apps[id], pointMS > r.UnixMS, r.UnixMS == 0:
+		return Live
+	case r.SinceMS != 0 && pointMS > r.SinceMS: // it came and went between two rosters
+		return Lost
+	}
+	return Unlisted
 }
 
 func (r Roster) pause() time.Duration {
@@ -77,13 +145,13 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 		return nil
 	}
 	_, err := a.lineage.Roster(ctx)
-	if a.keyFits.Store(err == nil); errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
+	if a.keyFits.Store(err == nil); isLost(err) {
 		return nil
 	}
 	return err
 }
 
-// keepRoster is the work of one node of the first shard. It writes one that has not changed too: its time tells a destroyed app from a new one.
+// keepRoster is the work of one node of the first shard.
 func (a *Archiver) keepRoster(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var saved Roster
@@ -106,14 +174,20 @@ func (a *Archiver) keepRoster(ctx context.Context) {
 func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
 	defer cancel()
-	if err := a.checkKey(ctx); err != nil {
+	last, err := a.lineage.Roster(ctx)
+	if isLost(err) {
+		last = a.savedRoster
+	} else if err != nil {
 		return Roster{}, err
 	}
-	now := time.Now()
-	roster, err := a.Roster(ctx)
+	now, noted := time.Now(), a.Level() >= format.Six
+	roster, retired, err := a.Roster(ctx)
+	if roster.UnixMS = now.UnixMilli(); err == nil && (noted || last.SinceMS != 0) {
+		err = roster.inherit(last, retired)
+	}
 	if err != nil {
 		return Roster{}, err
 	}
-	roster.UnixMS = now.UnixMilli()
+	a.savedRoster = roster
 	return roster, a.lineage.save(ctx, a.lineage.rosterPath(), roster)
 }

@@ -37,11 +37,13 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	if err != nil || !isAfter(hint.History.Newest(), last.point()) && time.Since(last.listed) < trustLinkFor {
 		return last, err
 	}
-	found, err := a.tidy(ctx, id)
+	found, whole, err := a.tidy(ctx, id)
 	if err != nil {
 		return last, err
 	}
-	last = head{found, time.Now()}
+	if last = (head{found, time.Now()}); !whole {
+		last.link = link{place: found.place} // so a new chain begins
+	}
 	state, stored := hint.State, last.point()
 	if newest := state.History.Newest(); newest.ID <= stored.ID && isAfter(newest, stored) { // the log has gone back, unless this replica is behind
 		if state, err = a.Stacks.Confirmed(ctx, id); err != nil {
@@ -49,9 +51,10 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 		}
 	}
 	next, from := nextLink(last.link, state)
+	next.Continues, next.Nonce, next.Checked = continuedBy(next, found, state), state.Nonce, true
 	isNew := isAfter(next.point(), stored)
 	if isNew || stored.ID != 0 && next.point() == stored {
-		err = a.uploadFiles(ctx, id, next.Release.Bundle, isNew)
+		err = a.uploadFiles(ctx, next.Release.Bundle, a.Stacks.Replicas(id), isNew || !found.Checked)
 	}
 	if err != nil || !isNew {
 		return last, err
@@ -65,7 +68,10 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 		return err
 	})
 	if err == nil {
-		err = a.lineage.save(ctx, name+linkSuffix, next)
+		err = a.readBack(ctx, name+dataSuffix)
+	}
+	if err == nil {
+		err = a.saveLink(ctx, id, next)
 	}
 	if err == nil {
 		last.link = next
@@ -76,25 +82,54 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 // isAfter goes by the time too, since a log that has gone back gives out its IDs again.
 func isAfter(p, stored ledger.Point) bool { return p.ID > stored.ID || p.UnixMS > stored.UnixMS }
 
-// tidy removes old chains, and returns the newest link. That has only its place, so that a new chain begins, if its own has lost an object.
-func (a *Archiver) tidy(ctx context.Context, id app.ID) (link, error) {
+func (a *Archiver) readBack(ctx context.Context, name string) error {
+	return a.lineage.Bucket.Read(ctx, name, func(r io.Reader) error {
+		_, err := io.Copy(a.paced(ctx, io.Discard), r)
+		return err
+	})
+}
+
+func (a *Archiver) saveLink(ctx context.Context, id app.ID, next link) error {
+	name := a.lineage.pathOf(id, next.place) + linkSuffix
+	if err := a.lineage.save(ctx, name, next); err != nil {
+		return err
+	} else if err := a.lineage.load(ctx, name, &link{}); err != nil {
+		return err
+	}
+	return a.lineage.save(ctx, a.lineage.newestPath(id), next.place)
+}
+
+// continuedBy returns next.Continues. A higher number proves no descent, since the log may have gone back and grown again.
+func continuedBy(next, last link, state ledger.State) []place {
+	descends := slices.Contains(state.History.Points, last.point()) || last.Nonce != 0 && last.Nonce == state.Nonce && last.point().ID < next.point().ID
+	if next.place.From == 0 && descends {
+		return append(slices.Clip(last.Continues), last.place)
+	}
+	return last.Continues
+}
+
+// tidy removes the old chains that the newest link continues. It returns that link, and whether its chain has every object.
+func (a *Archiver) tidy(ctx context.Context, id app.ID) (_ link, whole bool, _ error) {
 	objects, err := a.lineage.objectsOf(ctx, id)
 	if err != nil {
-		return link{}, err
+		return link{}, false, err
 	}
 	newest, err := a.lineage.newestOf(ctx, id, objects)
-	if errors.Is(err, errNothing) || errors.Is(err, bucket.ErrDamaged) || err == nil && !isWhole(newest.place, objects) {
-		return link{place: newest.place}, nil
-	} else if err != nil {
-		return link{}, err
+	if errors.Is(err, errNothing) || errors.Is(err, bucket.ErrDamaged) {
+		return link{place: newest.place}, false, nil
+	} else if err != nil || !isWhole(newest.place, objects) {
+		return newest, false, err
 	}
-	for _, old := range superseded(objects, time.Now()) {
+	newest.Continues = slices.DeleteFunc(newest.Continues, func(p place) bool {
+		return !slices.ContainsFunc(objects, func(o object) bool { return o.place == p })
+	})
+	for _, old := range slices.Backward(superseded(ownLine(newest, objects), time.Now())) { // a chain is known by its last link
 		if err := a.lineage.Bucket.Remove(ctx, a.lineage.folderOf(id)+"/"+old.Name); err != nil {
 			a.Logger.Warn("old objects stay in the archive", "stack", id, "error", err)
 			break
 		}
 	}
-	return newest, nil
+	return newest, true, nil
 }
 
 // isWhole reports whether each link that leads to one is listed, with its data.
@@ -155,29 +190,6 @@ func (a *Archiver) writeChanges(w io.Writer, id app.ID, from, to ledger.Point) (
 		return nil
 	})
 	return bytes, err
-}
-
-// uploadFiles stores what the archive lacks of a bundle. With readBack that includes what is damaged, unless this node has read it lately.
-func (a *Archiver) uploadFiles(ctx context.Context, id app.ID, bundle string, readBack bool) error {
-	if _, err := a.Bundles.Ensure(ctx, bundle, a.Stacks.Replicas(id)); err != nil {
-		return err
-	}
-	for _, digest := range a.Bundles.WithLenders([]string{bundle}) {
-		name, unread := a.lineage.filesPath(digest), readBack && !a.storedFiles.Contains(digest)
-		err := a.lineage.Bucket.Find(ctx, name)
-		if err == nil && unread {
-			err = a.lineage.Bucket.Read(ctx, name, func(io.Reader) error { return nil })
-		}
-		if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
-			err = a.lineage.Bucket.Write(ctx, name, func(w io.Writer) error { return a.Bundles.Export(digest, a.paced(ctx, w)) })
-		}
-		if err != nil {
-			return err
-		} else if unread {
-			a.storedFiles.Add(digest, struct{}{})
-		}
-	}
-	return nil
 }
 
 // paced makes way for wakes.

@@ -129,9 +129,10 @@ func (m *Machine) Apply(index uint64, encoded []byte) (any, error) {
 		m.supersede()
 	}
 	alarmed := next.WakeUnix != m.state.WakeUnix
+	turned := next.Epoch != m.state.Epoch || next.Open != m.state.Open
 	m.state = next
 	m.mu.Unlock()
-	if next.History.Newest().ID == index {
+	if turned || next.History.Newest().ID == index {
 		m.set.hooks().Pointed(m.id)
 	}
 	if alarmed {

@@ -21,7 +21,7 @@ type Hooks interface {
 	Damaged(id app.ID, cause error)
 	// Released reports an applied release. It must not block.
 	Released(id app.ID, release app.Release)
-	// Pointed reports a new point. It must not block.
+	// Pointed reports a new point, and the start or end of an epoch, which may leave one to another node. It must not block.
 	Pointed(id app.ID)
 	// Alarmed reports a new State.WakeUnix. It must not block.
 	Alarmed(id app.ID, wakeUnix int64)

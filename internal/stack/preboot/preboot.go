@@ -23,8 +23,8 @@ import (
 const (
 	// settleTime is how long a stack must have needed a boot. After a fault its visitors go first.
 	settleTime = time.Minute
-	// ownerPatience is how long a silent home keeps stacks that nobody asks for. It may be cut off, with their caches.
-	ownerPatience = 5 * time.Minute
+	// OwnerPatience is how long a silent home keeps stacks that nobody asks for. It may be cut off, with their caches.
+	OwnerPatience = 5 * time.Minute
 	retryPause    = 10 * time.Minute
 	bootTimeout   = 5 * time.Minute
 )
@@ -61,19 +61,22 @@ func (b *Booter) Note(ctx context.Context, id app.ID, state ledger.State) {
 	}
 }
 
+// Covers reports whether a stack is of a kind that is booted ahead. One that only a tunnel or a command has had open is not.
+func Covers(state ledger.State) bool {
+	release, deployed := state.Release()
+	return deployed && release.Static == "" && !state.Destroyed && (!release.Untried || slices.Contains(state.Used, app.Web))
+}
+
 // wouldBoot reports whether the app has run and has no image now, and whether it is for this node to see to that.
 // One that was deployed with --no-start, or that always sleeps by a clean stop, is sealed in none of these ways.
 func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) bool {
 	m := b.Stacks
-	release, deployed := state.Release()
-	if !deployed || release.Static != "" || state.Destroyed || m.ExpectsReboot() || !m.TakesCopies(id) {
-		return false
-	}
-	if release.Untried && !slices.Contains(state.Used, app.Web) { // only a tunnel or a command has had it open
+	release, _ := state.Release()
+	if !Covers(state) || m.ExpectsReboot() || !m.TakesCopies(id) {
 		return false
 	}
 	if state.Open { // its home has died, or has given it up
-		return state.Owner == m.Peers.Self() || b.Lost(state.Owner, ownerPatience) || !slices.Contains(m.Replicas(id), state.Owner)
+		return state.Owner == m.Peers.Self() || b.Lost(state.Owner, OwnerPatience) || !slices.Contains(m.Replicas(id), state.Owner)
 	}
 	if !m.Keeper.AnswersFor(id, state) {
 		return false

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -45,7 +46,8 @@ func (f folder) put(_ context.Context, name string, content io.Reader) error {
 func (f folder) get(_ context.Context, name string) (io.ReadCloser, error) {
 	file, err := os.Open(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrMissing
+		_, err = os.Stat(string(f))
+		return nil, cmp.Or(err, ErrMissing)
 	}
 	return file, err
 }
@@ -56,8 +58,10 @@ func (f folder) list(_ context.Context, name string) (entries []Entry, _ error) 
 		_, err = os.Stat(string(f))
 	}
 	for _, file := range found {
-		if info, gone := file.Info(); gone != nil || strings.HasPrefix(file.Name(), ".") { // or still being written
+		if info, err := file.Info(); errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(file.Name(), ".") { // or still being written
 			continue
+		} else if err != nil {
+			return nil, err
 		} else if file.IsDir() {
 			entries = append(entries, Entry{Name: file.Name()})
 		} else {

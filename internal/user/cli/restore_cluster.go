@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -18,23 +19,37 @@ const restoresAtOnce = 8
 type restoreClusterVerb struct {
 	From    string `placeholder:"URL" help:"The archive, as the nodes reach it. Default: their own --archive."`
 	Lineage string `placeholder:"NAME" help:"Which cluster's apps, if several have written there."`
-	App     string `placeholder:"NAME" help:"Restore this app alone, even if it was destroyed."`
+	App     string `placeholder:"NAME" help:"Restore this app alone, even if it was destroyed. An ID chooses among apps of one name."`
 	As      string `placeholder:"NAME" help:"Give that app another name, and none of its domains."`
+	Point   uint64 `placeholder:"NUMBER" help:"Restore that app at this point, and not at its newest."`
+	List    bool   `help:"Show what the archive holds, and restore nothing."`
 }
 
 func (v *restoreClusterVerb) Validate() error {
 	if v.As != "" && v.App == "" {
 		return errors.New("--as needs --app")
+	} else if v.Point != 0 && v.App == "" {
+		return errors.New("--point needs --app")
 	}
 	return nil
 }
 
 func (v *restoreClusterVerb) Run(ctx context.Context, api *client.Client) error {
-	source := client.ArchiveSource{From: v.From, Lineage: v.Lineage, App: v.App}
+	source := client.ArchiveSource{From: v.From, Lineage: v.Lineage, App: v.App, OwnToo: v.List}
 	listing, err := api.ListArchive(ctx, source)
 	if err != nil {
 		return err
-	} else if len(listing.Apps) == 0 {
+	} else if v.List {
+		return printHeld(listing.Held)
+	} else if v.Point != 0 && len(listing.Held) == 0 { // an earlier release would restore the newest
+		return errors.New("no point of that app is listed: --point needs every node to run this release")
+	}
+	for _, held := range listing.Held {
+		if held.PassedOver && v.Point == 0 {
+			fmt.Printf("The archive also holds %s (%s), as of %s: `--app %[1]s --point %[4]d --as NAME` restores it\n", printable(string(held.ID)), held.State, held.Time.Format(pointTime), held.Point)
+		}
+	}
+	if len(listing.Apps) == 0 {
 		return fmt.Errorf("the lineage %s has nothing to restore", listing.Lineage)
 	}
 	source.Lineage = listing.Lineage
@@ -54,7 +69,7 @@ func (v *restoreClusterVerb) Run(ctx context.Context, api *client.Client) error 
 	if listing.NoRoster != "" {
 		err = fmt.Errorf("no domain or token was restored, and apps that were destroyed may be back: %s", listing.NoRoster)
 	} else if v.App == "" {
-		err = api.UnarchiveTokens(ctx, source)
+		err = restoreTokens(ctx, api, source, listing.LostTokens)
 	}
 	if failed.Load() > 0 {
 		err = errors.Join(err, fmt.Errorf("%d of %d apps were not restored in full; running this again goes on with those", failed.Load(), len(listing.Apps)))
@@ -64,8 +79,10 @@ func (v *restoreClusterVerb) Run(ctx context.Context, api *client.Client) error 
 
 func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, source client.ArchiveSource, archived client.ArchivedApp) error {
 	name := cmp.Or(v.As, archived.ID.Name())
-	point, err := api.Unarchive(ctx, name, client.Unarchive{ArchiveSource: source, ID: archived.ID})
-	if err != nil {
+	var err error
+	if archived.Survives {
+		fmt.Println(name, "is still here, and was left as it is")
+	} else if point, err := api.Unarchive(ctx, name, client.Unarchive{ArchiveSource: source, ID: archived.ID, Point: v.Point}); err != nil {
 		return err
 	} else if point.ID == 0 {
 		fmt.Println(name, "was restored earlier")
@@ -78,4 +95,28 @@ func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, so
 		}
 	}
 	return err
+}
+
+func restoreTokens(ctx context.Context, api *client.Client, source client.ArchiveSource, lost []string) error {
+	outcome, err := api.UnarchiveTokens(ctx, source)
+	for _, name := range outcome.Revoked {
+		fmt.Println("The token", name, "stays revoked")
+	}
+	for _, name := range outcome.Restored {
+		if slices.Contains(lost, name) {
+			fmt.Println("The token", name, "works again: its cluster had lost it, and nobody had revoked it")
+		}
+	}
+	if len(outcome.Waiting) > 0 {
+		return fmt.Errorf("the tokens %v wait for apps that have no release yet; running this again goes on with those", outcome.Waiting)
+	}
+	return err
+}
+
+func printHeld(points []client.ArchivedPoint) error {
+	rows := [][]string{{"APP", "POINT", "TIME", "STATE"}}
+	for _, held := range points {
+		rows = append(rows, []string{string(held.ID), fmt.Sprint(held.Point), held.Time.Format(pointTime), held.State})
+	}
+	return printTable(rows)
 }

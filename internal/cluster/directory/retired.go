@@ -1,0 +1,68 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+)
+
+// An entry that is absent may have been lost with its shard. So one that is removed on purpose
+// first leaves a note under this prefix, in its own shard, which lists the key's last holders.
+const (
+	retiredKeyPrefix = "retired/"
+	retiredPerKey    = 256
+)
+
+// AppKey returns the key of an app's name.
+func AppKey(name string) string { return appKeyPrefix + name }
+
+// Retire notes that a key is about to be taken from a holder, which is any word. It can be repeated.
+func (d *Directory) Retire(ctx context.Context, key, holder string) error {
+	for {
+		entry, err := d.Get(ctx, retiredKeyPrefix+key)
+		holders := strings.Fields(string(entry.Value))
+		if slices.Contains(holders, holder) {
+			return nil
+		} else if err == nil || errors.Is(err, ErrNotFound) {
+			holders = append(holders[max(0, len(holders)+1-retiredPerKey):], holder)
+			_, err = d.Put(ctx, retiredKeyPrefix+key, []byte(strings.Join(holders, " ")), entry.Version)
+		}
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
+
+// Retirements has, by key, the holders that Retire has noted.
+type Retirements map[string][]string
+
+// Has reports whether a key was taken from a holder.
+func (r Retirements) Has(key, holder string) bool { return slices.Contains(r[key], holder) }
+
+// Destroyed lists the stacks that have given up their names.
+func (r Retirements) Destroyed() (ids []app.ID) {
+	for key, holders := range r {
+		if strings.HasPrefix(key, appKeyPrefix) {
+			for _, holder := range holders {
+				ids = append(ids, app.ID(holder))
+			}
+		}
+	}
+	return ids
+}
+
+// Retirements reads them all.
+func (d *Directory) Retirements(ctx context.Context) (Retirements, error) {
+	all := Retirements{}
+	if err := d.Walk(ctx, retiredKeyPrefix, func(entry Entry) error {
+		all[strings.TrimPrefix(entry.Key, retiredKeyPrefix)] = strings.Fields(string(entry.Value))
+		return nil
+	}); err != nil {
+		return nil, fmt.Errorf("read what was removed: %w", err)
+	}
+	return all, nil
+}

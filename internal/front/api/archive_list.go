@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/route"
+	"tidewell/internal/stack/archive"
+	"tidewell/internal/store/bucket"
+	"tidewell/internal/user/client"
+)
+
+func (a *API) listArchive(w http.ResponseWriter, r *http.Request) error {
+	source, lineage, roster, err := a.readRoster(r)
+	var noRoster string
+	if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) { // it must not take the apps with it
+		noRoster, roster = err.Error(), archive.Roster{}
+	} else if err != nil {
+		return err
+	}
+	holdings, err := lineage.Catalog(r.Context(), roster, source.App)
+	if err != nil {
+		return err
+	}
+	listing, err := a.planRestore(r.Context(), roster, holdings, source.App == "")
+	listing.Lineage, listing.NoRoster, listing.LostTokens = lineage.Name, noRoster, roster.LostTokens
+	return Answer(w, listing, err)
+}
+
+// planRestore leaves out what was removed from this cluster since an earlier restore, but for an app that is asked for by name.
+func (a *API) planRestore(ctx context.Context, roster archive.Roster, holdings []archive.Holding, all bool) (listing client.ArchiveListing, _ error) {
+	retired, err := a.Cluster.Directory.Retirements(ctx)
+	if err != nil {
+		return listing, err
+	}
+	isDestroyedHere := func(id app.ID) bool { return retired.Has(directory.AppKey(id.Name()), string(id)) }
+	holdings = slices.DeleteFunc(holdings, func(h archive.Holding) bool {
+		return len(h.Ends) == 0 && (isDestroyedHere(h.ID) || a.isBlank(ctx, h.ID))
+	})
+	domains := map[app.ID][]string{}
+	for host, id := range roster.Domains {
+		domains[id] = append(domains[id], host)
+	}
+	chosen := archive.Choose(holdings)
+	for _, h := range holdings {
+		if isDestroyedHere(h.ID) {
+			h.Fate = archive.Destroyed
+		}
+		restored := chosen[h.ID.Name()].ID == h.ID && (!all || h.IsDue())
+		listing.Held = append(listing.Held, describeEnds(h, restored, !all || h.Fate != archive.Destroyed)...)
+		if !restored {
+			continue
+		}
+		here, err := a.holderOf(ctx, h.ID.Name())
+		if err != nil {
+			return listing, err
+		}
+		hosts := slices.DeleteFunc(domains[h.ID], func(host string) bool { return retired.Has(route.DomainKey(host), string(here.ID)) })
+		listing.Apps = append(listing.Apps, client.ArchivedApp{ID: h.ID, Domains: hosts, Survives: all && here.ID == h.ID && a.isWholeHere(ctx, h.ID)})
+	}
+	return listing, nil
+}
+
+// isWholeHere is false in doubt. The restore then fails for that app, which it leaves as it is.
+func (a *API) isWholeHere(ctx context.Context, id app.ID) bool {
+	whole, err := a.Cluster.Repair.IsWhole(ctx, id)
+	return whole && err == nil
+}
+
+// isBlank reports whether a stack is known to be in this cluster with no release, as after a restore that was cut short.
+func (a *API) isBlank(ctx context.Context, id app.ID) bool {
+	here, err := a.holderOf(ctx, id.Name())
+	return err == nil && here.ID == id && a.summaries(ctx, []directory.App{here.App})[id].Version == 0
+}
+
+func describeEnds(h archive.Holding, restored, wanted bool) (points []client.ArchivedPoint) {
+	for i, end := range h.Ends {
+		point := client.ArchivedPoint{ID: h.ID, Point: end.Number, Time: end.Time.UTC(), State: h.Fate.String(), PassedOver: wanted && (i > 0 || !restored)}
+		if i > 0 {
+			point.State += ", another history"
+		}
+		points = append(points, point)
+	}
+	return points
+}

@@ -1,0 +1,130 @@
+package token
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewell/internal/cluster/directory"
+)
+
+// absentToken is the holder that is retired when a name is revoked which the cluster lacks, and an archive may have.
+const absentToken = "absent"
+
+func (t stored) holder() string { return hex.EncodeToString(t.Hash[:8]) }
+
+func (t stored) isRevoked(retired directory.Retirements) bool {
+	return retired.Has(keyPrefix+t.Grant.Name, t.holder()) || retired.Has(keyPrefix+t.Grant.Name, absentToken)
+}
+
+// Export returns each token as it is stored, without the names that have passed to another owner.
+func (s Store) Export(ctx context.Context) (exported [][]byte, _ error) {
+	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
+		var found stored
+		failure := cbor.Unmarshal(entry.Value, &found)
+		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
+			holder, err := s.Directory.Lookup(ctx, name)
+			if errors.Is(err, directory.ErrNotFound) {
+				return false
+			}
+			failure = errors.Join(failure, err)
+			return holder.Tenure != found.Grant.Tenures[name]
+		})
+		found.Grant.Tenures = nil
+		value, err := cbor.Marshal(found)
+		exported = append(exported, value)
+		return errors.Join(failure, err)
+	})
+	return exported, err
+}
+
+// Lost returns, by name, the tokens of an earlier export that the present one lacks although nobody revoked them.
+func Lost(earlier, present [][]byte, retired directory.Retirements) (map[string][]byte, error) {
+	lost := map[string][]byte{}
+	for i, value := range slices.Concat(earlier, present) {
+		var found stored
+		if err := cbor.Unmarshal(value, &found); err != nil {
+			return nil, err
+		} else if i < len(earlier) && !found.isRevoked(retired) {
+			lost[found.Grant.Name] = value
+		} else {
+			delete(lost, found.Grant.Name)
+		}
+	}
+	return lost, nil
+}
+
+// Owner says whose an app's name is, to a token that was exported with it.
+type Owner int
+
+// The owners.
+const (
+	OwnOrFree Owner = iota
+	Stranger
+	// Undecided is an app with no release yet, which may be half of a restore.
+	Undecided
+)
+
+// Imported names the tokens that Import has stored, and those that it has left out.
+type Imported struct {
+	Restored []string `json:"restored,omitempty"`
+	Revoked  []string `json:"revoked,omitempty"`
+	// Waiting have an app that is Undecided.
+	Waiting []string `json:"waiting,omitempty"`
+}
+
+// Import stores the exported tokens whose names are free, without the apps that are now a stranger's. One that was revoked here stays so.
+func (s Store) Import(ctx context.Context, exported [][]byte, ownerOf func(name string) (Owner, error)) (outcome Imported, _ error) {
+	// A revocation leaves its note and then deletes, so in this order one of the two reads shows the token.
+	present, err := s.List(ctx, nil)
+	if err != nil {
+		return outcome, err
+	}
+	retired, err := s.Directory.Retirements(ctx)
+	if err != nil {
+		return outcome, err
+	}
+	for _, value := range exported {
+		var found stored
+		if err := cbor.Unmarshal(value, &found); err != nil {
+			return outcome, err
+		}
+		name := found.Grant.Name
+		if slices.ContainsFunc(present, func(g Grant) bool { return g.Name == name }) {
+			continue
+		} else if found.isRevoked(retired) {
+			outcome.Revoked = append(outcome.Revoked, name)
+			continue
+		}
+		switch err := s.importOne(ctx, found, ownerOf); {
+		case err == nil:
+			outcome.Restored = append(outcome.Restored, name)
+		case errors.Is(err, errUndecided):
+			outcome.Waiting = append(outcome.Waiting, name)
+		case !errors.Is(err, ErrExists):
+			return outcome, err
+		}
+	}
+	return outcome, nil
+}
+
+var errUndecided = errors.New("an app of the token has no release yet")
+
+func (s Store) importOne(ctx context.Context, found stored, ownerOf func(name string) (Owner, error)) error {
+	var own []string
+	for _, name := range found.Grant.Apps {
+		switch owner, err := ownerOf(name); {
+		case err != nil:
+			return err
+		case owner == Undecided:
+			return errUndecided
+		case owner == OwnOrFree:
+			own = append(own, name)
+		}
+	}
+	found.Grant.Apps = own
+	return s.put(ctx, found.Grant, found.Hash)
+}

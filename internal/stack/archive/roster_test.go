@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/format"
+	"tidewell/internal/front/token"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/bucket"
+)
+
+func archiverInFolder(t *testing.T) *Archiver {
+	store, err := bucket.Open(t.TempDir(), "key")
+	require.NoError(t, err)
+	return &Archiver{Options: Options{Level: func() format.Level { return format.Current }}, lineage: Lineage{store, "own"}}
+}
+
+// roll saves a roster from what the directory holds, and reads it back.
+func roll(t *testing.T, a *Archiver, held Roster, retired directory.Retirements) Roster {
+	time.Sleep(rosterEvery)
+	domains := map[string]app.ID{}
+	maps.Copy(domains, held.Domains)
+	held.Domains = domains
+	a.Roster = func(context.Context) (Roster, directory.Retirements, error) { return held, retired, nil }
+	saved, err := a.saveRoster(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, rosterEvery, saved.pause())
+	read, err := a.lineage.Roster(t.Context())
+	require.NoError(t, err)
+	return read
+}
+
+func storePoints(t *testing.T, a *Archiver, ids ...app.ID) {
+	for _, id := range ids {
+		time.Sleep(time.Second)
+		require.NoError(t, a.saveLink(t.Context(), id, link{place: place{Point: 1, First: 1}, At: ledger.Points{{ID: 1, UnixMS: time.Now().UnixMilli()}}}))
+	}
+}
+
+func catalog(t *testing.T, l Lineage, roster Roster) []Holding {
+	holdings, err := l.Catalog(t.Context(), roster, "")
+	require.NoError(t, err)
+	return holdings
+}
+
+func fates(t *testing.T, a *Archiver, roster Roster) map[app.ID]Fate {
+	all := map[app.ID]Fate{}
+	for _, h := range catalog(t, a.lineage, roster) {
+		all[h.ID] = h.Fate
+	}
+	return all
+}
+
+func TestTheRosterKeepsWhatNobodyRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tokens [][]byte
+		for _, name := range []string{"lost", "revoked"} {
+			exported, err := cbor.Marshal(map[int]any{1: token.Grant{Name: name}})
+			require.NoError(t, err)
+			tokens = append(tokens, exported)
+		}
+		a := archiverInFolder(t)
+		storePoints(t, a, "lost.a", "gone.a")
+		roll(t, a, Roster{
+			Apps: map[app.ID]bool{"lost.a": true, "gone.a": true}, Tokens: tokens,
+			Domains: map[string]app.ID{"lost.example": "lost.a", "removed.example": "lost.a"},
+		}, nil)
+		notes := directory.Retirements{"app/gone": {"gone.a"}, "domain/removed.example": {"lost.a"}, "token/revoked": {"0000000000000000"}}
+		for _, retired := range []directory.Retirements{notes, nil} { // the notes may be lost in their turn
+			a.savedRoster = Roster{}
+			roster := roll(t, a, Roster{}, retired)
+			require.Equal(t, map[app.ID]Fate{"lost.a": Lost, "gone.a": Destroyed}, fates(t, a, roster))
+			require.Equal(t, map[string]app.ID{"lost.example": "lost.a"}, roster.Domains)
+			require.Equal(t, tokens[:1], roster.Tokens)
+		}
+	})
+}
+
+func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := archiverInFolder(t)
+		before := roll(t, a, Roster{}, nil)
+		storePoints(t, a, "brief.a", "unlucky.a")
+		require.Equal(t, map[app.ID]Fate{"brief.a": Live, "unlucky.a": Live}, fates(t, a, before))
+		after := roll(t, a, Roster{}, directory.Retirements{"app/brief": {"brief.a"}})
+		require.Equal(t, map[app.ID]Fate{"brief.a": Destroyed, "unlucky.a": Lost}, fates(t, a, after))
+	})
+}
+
+func TestWhatAnEarlierReleaseRemovedDoesNotCountAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, level := archiverInFolder(t), format.Five
+		a.Level = func() format.Level { return level }
+		storePoints(t, a, "old.a")
+		roll(t, a, Roster{Apps: map[app.ID]bool{"old.a": true}, Domains: map[string]app.ID{"old.example": "old.a"}}, nil)
+		level = format.Six
+		roster := roll(t, a, Roster{}, nil)
+		require.Equal(t, map[app.ID]Fate{"old.a": Unlisted}, fates(t, a, roster))
+		require.Empty(t, roster.Domains)
+	})
+}

@@ -1,0 +1,121 @@
+package ops
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/user/client"
+	"tidewell/test/harness"
+)
+
+// awaitDomains waits for a roster in which shop has so many.
+func awaitDomains(c *harness.Cluster, count int) {
+	c.Eventually("the domains are archived", func() bool {
+		listing, _ := c.API(c.Live()).ListArchive(c.Context(), client.ArchiveSource{App: "shop"})
+		return len(listing.Apps) == 1 && len(listing.Apps[0].Domains) == count
+	})
+}
+
+func flipLastBit(t *testing.T, pattern ...string) {
+	paths, _ := filepath.Glob(filepath.Join(pattern...))
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[len(content)-1] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestAnArchiveOfTheLastReleaseRestoresAndARepeatUndoesNothing(t *testing.T) {
+	t.Parallel()
+	old, archive := startArchiving(t, harness.Options{Nodes: 1, Binary: harness.BinaryAt(t, "62b2aab3")})
+	old.Deploy("blog", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	token := old.Tidewell("tokens", "create", "ci", "--app", "shop")
+	old.Tidewell("domains", "add", "shop", "shop.example")
+	archiveWord(old, "first")
+	archiveWord(old, "second")
+	awaitArchived(old, "blog")
+	awaitDomains(old, 1)
+	old.Kill()
+
+	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive-key-file", keyFile(t, "right")}})
+	c.Tidewell("restore-cluster", "--from", archive)
+	require.Equal(t, "word-first word-second", wordsOf(c, "shop"))
+	limited := client.New(c.Live().API, token)
+	defer limited.Close()
+	_, err := limited.Status(c.Context(), "shop")
+	require.NoError(t, err)
+
+	c.Tidewell("tokens", "revoke", "ci")
+	c.Tidewell("domains", "remove", "shop", "shop.example")
+	c.Tidewell("destroy", "blog", "--yes")
+	c.Tidewell("restore-cluster", "--from", archive)
+	_, err = limited.Status(c.Context(), "shop")
+	require.ErrorContains(t, err, "revoked")
+	require.NotContains(t, c.Tidewell("domains", "list", "shop"), "shop.example")
+	require.NotContains(t, c.Tidewell("ls"), "blog")
+}
+
+func TestEveryAppThatHadANameCanBeRestored(t *testing.T) {
+	t.Parallel()
+	c, _ := startArchiving(t, harness.Options{Nodes: 1})
+	archiveWord(c, "real")
+	first := string(c.Status("shop").ID)
+	c.Tidewell("destroy", "shop", "--yes")
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	awaitArchived(c, "shop")
+	c.Tidewell("destroy", "shop", "--yes")
+	require.Contains(t, c.Tidewell("restore-cluster", "--app", "shop", "--as", "blank"), first)
+	require.Contains(t, c.Tidewell("restore-cluster", "--list"), first)
+	c.Tidewell("restore-cluster", "--app", first)
+	require.Equal(t, "word-real", wordsOf(c, "shop"))
+}
+
+func TestAWaitingPointIsUploadedByTheNextHome(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{})
+	archiveWord(c, "first")
+	require.NoError(t, os.Rename(archive, archive+".away"))
+	c.Tidewell("run", "shop", "touch", "/data/word-waiting")
+	c.Tidewell("mark", "shop", "waiting")
+	c.Tidewell("move", "shop", c.Others(c.Owner("shop"))[0].Name)
+	require.NoError(t, os.Rename(archive+".away", archive))
+	awaitArchived(c, "shop")
+	require.Equal(t, "word-first word-waiting", restoredWords(c, "copy"))
+}
+
+func TestADamagedReleaseIsMendedBeforeItIsArchived(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{})
+	archiveWord(c, "first")
+	flipLastBit(t, c.Owner("shop").Dir, "releases/*/*/archive.tar.zst")
+	files, _ := filepath.Glob(filepath.Join(archive, "*/files"))
+	require.NoError(t, os.RemoveAll(files[0]))
+	archiveWord(c, "second")
+	c.Kill()
+	c = harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive-key-file", keyFile(t, "right")}})
+	c.Tidewell("restore-cluster", "--from", archive)
+	require.Equal(t, "word-first word-second", wordsOf(c, "shop"))
+}
+
+// crashAfterAWrite leaves an app that no node will boot ahead, with a write that no point has.
+func crashAfterAWrite(t *testing.T) *harness.Cluster {
+	c, _ := startArchiving(t, harness.Options{Nodes: 1})
+	c.Deploy("idle", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	awaitArchived(c, "idle")
+	c.Tidewell("run", "idle", "sh", "-c", "touch /data/word-last && sync /data")
+	c.Nodes[0].Kill()
+	c.Restart(c.Nodes[0])
+	return c
+}
+
+func TestWritesThatACrashLeftWithoutAPointCountAsLag(t *testing.T) {
+	t.Parallel()
+	c := crashAfterAWrite(t)
+	c.Eventually("the node knows what is stored", func() bool { return c.Status("idle").Archive.Point != 0 })
+	require.Positive(t, c.Status("idle").Archive.Lag)
+}
