@@ -36,6 +36,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
+| Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a release's files are merged in without undoing the app's. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
@@ -199,10 +200,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | open |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [old-releases-uncounted](bugs/open/old-releases-uncounted.md) | C | The files of old releases that only points keep count against no room. | open |
 | [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
 | [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
-| [short-disk-drops-young-marks](bugs/open/short-disk-drops-young-marks.md) | C | A history that makes its own disk short loses more points than it must. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
@@ -255,6 +254,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
 | [long-deploy-loses-files](bugs/fixed/long-deploy-loses-files.md) | A | A deploy whose release command takes over an hour loses its files on every replica. | fixed |
 | [lost-link-restores-earlier-point](bugs/fixed/lost-link-restores-earlier-point.md) | A | The loss of an app's newest link passed as an earlier point | fixed |
+| [marks-go-unreported](bugs/fixed/marks-go-unreported.md) | A | The bounds on number dropped marks and ways back before automatic points, and said nothing | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
@@ -263,9 +263,12 @@ A closed one needed no fix, or has none and is a stated limit.
 | [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
+| [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
+| [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
+| [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
 | [workers-off-drops-jobs](bugs/fixed/workers-off-drops-jobs.md) | A | With its workers turned off, an app lost its waiting jobs in a crash | fixed |
 | [wrong-clock-drops-points](bugs/fixed/wrong-clock-drops-points.md) | A | One node's wrong clock dropped the points of every app that it was home to | fixed |
 | [shared-app-connections](bugs/fixed/shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | fixed |
@@ -493,6 +496,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |

@@ -41,6 +41,28 @@ const (
 // IsRoutine reports whether nobody has asked for such a point, and it undoes no verb.
 func (c Cause) IsRoutine() bool { return c == AfterWrites || c == AtSleep || c == AfterDeploy }
 
+// Rank says what may drop a point before its time.
+type Rank int
+
+// The ranks. The lowest goes first.
+const (
+	Automatic Rank = iota // a short disk may
+	Asked                 // only the app's own bounds may
+	OfRewind              // only its bounds on number may
+)
+
+// Rank is higher for a point that a user counts on.
+func (c Cause) Rank() Rank {
+	switch c {
+	case BeforeRewind, AfterRewind: // without the second, a search by time would find what was abandoned
+		return OfRewind
+	case Marked, BeforeRestore:
+		return Asked
+	default:
+		return Automatic
+	}
+}
+
 // Moment is how a user names a point. One field is set.
 type Moment struct {
 	ID    uint64

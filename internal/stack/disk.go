@@ -9,23 +9,6 @@ import (
 	"tidewell/internal/store/volume"
 )
 
-// exhaustedDiskBytes is less than any volume leaves free. Such a disk has failed, and the stack goes on without it.
-const exhaustedDiskBytes = 32 << 20
-
-// diskFree returns the least room that a working disk with one of the stack's replicas is known to have.
-func (m *Manager) diskFree(id app.ID) int64 {
-	least := int64(volume.Unlimited)
-	if m.DiskFree == nil {
-		return least
-	}
-	for _, node := range m.Replicas(id) {
-		if free := m.DiskFree(node); free >= exhaustedDiskBytes {
-			least = min(least, free)
-		}
-	}
-	return least
-}
-
 // describeVolumes says how much each volume holds, and why any is full.
 func (m *Manager) describeVolumes(state ledger.State, status *Status) {
 	limit, free := status.Release.Limits.DiskBytes, m.diskFree(status.ID)

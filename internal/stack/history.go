@@ -6,16 +6,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/epoch"
-	"tidewell/internal/stack/ledger"
-	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 
-const (
-	// smallHistoryBytes is what any stack may keep on a crowded disk, and leastHistoryFreeBytes what it must leave even so.
-	smallHistoryBytes, leastHistoryFreeBytes = 64 << 20, 256 << 20
-	historyLook                              = 10 * time.Minute
-)
+const historyLook = 10 * time.Minute
 
 // Mark proposes a point.
 func (v Visit) Mark(ctx context.Context, cause app.Cause, label string) (epoch.PendingPoint, error) {
@@ -27,31 +21,15 @@ func (v Visit) PlanRewind(plan epoch.Rewind) (withdraw func() bool, _ error) {
 	return v.user.PlanRewind(plan)
 }
 
-// HistoryRoom returns what a stack's points may take beyond the present. It shrinks well before a disk would refuse a write.
-func (m *Manager) HistoryRoom(id app.ID, state ledger.State) int64 {
-	room := state.LargestDiskBytes()
-	if m.DiskFree == nil {
-		return room
-	}
-	volumesLeave := min(state.DataBytes+state.DBBytes+state.CacheBytes, statefile.VolumeLeavesBytes)
-	for _, node := range m.Replicas(id) {
-		switch free := m.DiskFree(node); {
-		case free == 0, free < exhaustedDiskBytes && node != m.self:
-		case free < volumesLeave+leastHistoryFreeBytes:
-			return 0
-		case free < 2*(volumesLeave+leastHistoryFreeBytes), m.Cramped != nil && m.Cramped(node):
-			room = min(room, smallHistoryBytes)
-		}
-	}
-	return room
-}
-
 // trimHistoriesForever does for the stacks that sleep here what each seal does. It runs no part.
 func (m *Manager) trimHistoriesForever() {
 	for wait.For(m.ctx, m.ChoreGap(historyLook)) {
 		for _, id := range m.Held() {
 			state, err := m.Peek(id)
-			if err != nil || state.Open || state.Owner != m.self || !state.HistoryNeedsEdit(time.Now(), m.HistoryRoom(id, state.State)) {
+			if err != nil || state.Open || state.Owner != m.self {
+				continue
+			}
+			if !state.HistoryIsOverdue(time.Now()) && !state.History.MayExceed(m.HistoryRoom(id, state.State)) {
 				continue
 			}
 			if err := m.sealAgain(id); err != nil && m.ctx.Err() == nil {

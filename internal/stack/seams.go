@@ -38,6 +38,7 @@ type (
 // Bundles provides the files of releases.
 type Bundles interface {
 	Ensure(ctx context.Context, digest string, from []peer.ID) (dir string, err error)
+	SizeOfAll(digests []string) int64
 }
 
 // Standby keeps second copies of images.

@@ -156,8 +156,10 @@ func (t ties) ExpectsReboot() bool                    { return t.s.manager.Expec
 func (t ties) End(cause error)                        { t.s.end(cause) }
 func (t ties) GiveUp(cause error)                     { t.s.giveUp(cause) }
 
-func (t ties) ClockLead() (time.Duration, bool)     { return t.s.manager.ClockLead(t.s.ID) }
-func (t ties) HistoryRoom(state ledger.State) int64 { return t.s.manager.HistoryRoom(t.s.ID, state) }
+func (t ties) ClockLead() (time.Duration, bool) { return t.s.manager.ClockLead(t.s.ID) }
+func (t ties) HistoryRoom(state ledger.State) ledger.Room {
+	return t.s.manager.HistoryRoom(t.s.ID, state)
+}
 
 func (t ties) Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error) {
 	return t.s.manager.Runner.Mount(store, log, opts)

@@ -41,7 +41,7 @@ Each ran once or twice.
 - No way was found to free or overwrite a point's block, to prune its release, or to run an abandoned image.
 - A used database cannot be made afresh: the boot script goes by the folder on the volume, whatever the node believes.
 - No way was found for a moved domain to pass the directory's guard.
-- The room that a deploy must leave counts the last 10 releases, and [not the older ones](../bugs/open/old-releases-uncounted.md) that points keep.
+- The room that a deploy must leave counts the last 10 releases, and [not the older ones](../bugs/fixed/old-releases-uncounted.md) that points keep.
 
 The first connection to a database on a new node took 7 to 8.5 s on a starved machine, since the node makes its empty cluster then. A client with a 5 s limit would have given up.
 

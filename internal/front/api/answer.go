@@ -26,6 +26,7 @@ import (
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/stack/verb"
+	"tidewell/internal/store/room"
 	"tidewell/internal/user/client"
 )
 
@@ -50,7 +51,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell history` lists them", err)
 	case is(verb.ErrNameTaken, verb.ErrDeployed, verb.ErrHalfFilled, epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):
 		return failure(http.StatusConflict, "%v", err)
-	case is(epoch.ErrNoHistoryRoom):
+	case is(room.ErrShort, epoch.ErrNoWayBack):
 		return failure(http.StatusInsufficientStorage, "%v", err)
 	case is(bundle.ErrInvalid, service.ErrPortTaken, placement.ErrNoSuchNode):
 		return failure(http.StatusBadRequest, "%v", err)

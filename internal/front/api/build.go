@@ -53,7 +53,7 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		held = append(held, current.Bundle)
 	}
 	name := r.PathValue("name")
-	job := build.Job{App: name, Owner: fmt.Sprint(name, ".", entry.Tenure), Plan: asked.Plan, HeldBytes: a.sizeOf(held)}
+	job := build.Job{App: name, Owner: fmt.Sprint(name, ".", entry.Tenure), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
 	if job.Release, err = asked.Change.Apply(current); err != nil {
 		return badRequest(err)
 	} else if err := applyCeiling(&job.Release, current, asked.Change, by.limited); err != nil {

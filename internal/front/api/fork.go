@@ -112,6 +112,9 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	if err != nil {
 		return origin, first, err
 	}
+	if err := a.Stacks.CheckRoom(call.id, parent.DBBytes, 0); err != nil { // a database may rewrite its pages unasked
+		return origin, first, err
+	}
 	if origin.At = (ledger.Points{point}); order.TTL > 0 {
 		origin.ExpiresUnix = time.Now().Add(order.TTL).Unix() + 1
 	}

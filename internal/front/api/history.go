@@ -21,11 +21,11 @@ func describePoint(p ledger.Point) client.Point {
 func (a *API) history(w http.ResponseWriter, call stackCall) error {
 	state, err := a.Stacks.Confirmed(call.Context(), call.id)
 	release, _ := state.Release()
+	room := a.Stacks.HistoryRoom(call.id, state)
 	history := client.History{
 		Points: []client.Point{}, KeptFor: max(release.KeepsHistoryFor(), 0),
-		UsedBytes: state.History.Bytes, RoomBytes: a.Stacks.HistoryRoom(call.id, state),
+		UsedBytes: state.History.Bytes, RoomBytes: room.Bytes, ShortOfDisk: room.AutomaticBytes < room.Bytes,
 	}
-	history.ShortOfDisk = history.RoomBytes < state.LargestDiskBytes()
 	if squeeze := state.History.Squeeze; squeeze.UnixMS != 0 {
 		history.Squeezed, history.LostLabel = time.UnixMilli(squeeze.UnixMS).UTC(), squeeze.Label
 	}
@@ -60,7 +60,6 @@ func (a *API) previewRewind(w http.ResponseWriter, call stackCall) error {
 	preview := client.RewindPreview{Point: describePoint(point)}
 	current, _ := state.Release()
 	earlier, _ := state.FindRelease(point.Version)
-	preview.MayBeFinal = !ledger.Fits(state.DataBytes+state.DBBytes, a.Stacks.HistoryRoom(call.id, state))
 	preview.Variables = changedNames(current.Env, earlier.Env)
 	preview.QueuedJobs, err = verb.CountJobs(call.Context(), a.Stacks, call.id, state)
 	if _, moved := errors.AsType[*stack.Elsewhere](err); moved {

@@ -102,7 +102,7 @@ func (a *API) receive(w http.ResponseWriter, r *http.Request, digest string, by 
 		defer done()
 	}
 	body := impatientReader{r.Body, http.NewResponseController(w)}
-	_, err := a.Bundles.Receive(r.Context(), body, digest, a.sizeOf(a.uploaded.of(by.token)))
+	_, err := a.Bundles.Receive(r.Context(), body, digest, a.Bundles.SizeOfAll(a.uploaded.of(by.token)))
 	if errors.Is(err, bundle.ErrNoRoom) {
 		return failure(http.StatusInsufficientStorage, "%v; an upload stays on the node that is called, here %s, so call another, deploy fewer files, or ask the operator for room",
 			err, a.Cluster.Members.Self().Name)
@@ -125,13 +125,6 @@ func (i impatientReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (a *API) sizeOf(digests []string) (total int64) {
-	for _, digest := range a.Bundles.WithLenders(digests) {
-		total += a.Bundles.Size(digest)
-	}
-	return total
-}
-
 // bundlesOf returns the bundles of the app's kept releases.
 func (a *API) bundlesOf(id app.ID) (digests []string, _ error) {
 	state, err := a.Stacks.Peek(id)
@@ -143,7 +136,7 @@ func (a *API) bundlesOf(id app.ID) (digests []string, _ error) {
 
 // heldBytes returns what an app's bundles take: those of its kept releases, and of its recent deploys.
 func (a *API) heldBytes(id app.ID, kept []string) int64 {
-	return a.sizeOf(append(a.tried.of(string(id)), kept...))
+	return a.Bundles.SizeOfAll(append(a.tried.of(string(id)), kept...))
 }
 
 // replicate puts a bundle on a majority of the replicas. A new one must leave room on each, beside

@@ -88,6 +88,7 @@ type lifeCycleRun struct {
 	short       [5]atomic.Bool  // of memory, so that it puts stacks to sleep but refuses none
 	starved     [5]atomic.Bool  // of processor time
 	probeTime   [5]atomic.Int64 // of each disk, as a time.Duration
+	diskFree    [5]atomic.Int64
 }
 
 func managerOf(p *sim.Process) *stack.Manager {
@@ -140,6 +141,7 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 	parts := &runner{Process: p, world: l.world, dice: l.world.Dice("parts", p.ID, time.Now()), images: &l.images}
 	manager := stack.New(stack.Options{
 		Peers: peers, Groups: p.Groups, Ledgers: ledgersOf(p), Runner: parts, Bundles: parts, Standby: parts, Logger: p.Logger,
+		DiskFree: func(node peer.ID) int64 { return l.diskFree[node].Load() },
 		Pace: pace.New(pace.Options{Probe: func() error {
 			wait.For(p.Ctx, time.Duration(l.probeTime[p.ID].Load()))
 			return nil

@@ -93,6 +93,7 @@ func (r *runner) Remove(app.ID) error {
 
 func (*runner) Compact(context.Context, app.ID, host.Sealed) error        { return nil }
 func (*runner) Ensure(context.Context, string, []peer.ID) (string, error) { return "bundle", nil }
+func (*runner) SizeOfAll([]string) int64                                  { return 0 }
 
 func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.BlockID, []peer.ID) ([]byte, error) {
 	return nil, errors.ErrUnsupported

@@ -122,3 +122,11 @@ func (s *Store) Size(digest string) (total int64) {
 	s.sizes.Add(digest, total)
 	return total
 }
+
+// SizeOfAll returns about how much of the disk some bundles take, with their lenders.
+func (s *Store) SizeOfAll(digests []string) (total int64) {
+	for _, digest := range s.WithLenders(digests) {
+		total += s.Size(digest)
+	}
+	return total
+}

@@ -1,15 +1,15 @@
 package epoch
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
+	"fmt"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/format"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/room"
 	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"
 )
@@ -22,7 +22,7 @@ const (
 // Why no point is made.
 var (
 	ErrNoHistory     = errors.New("the app keeps no history: deploy it with --history 7d")
-	ErrNoHistoryRoom = errors.New("a node of the app is too short of disk to keep history")
+	ErrNoHistoryRoom = fmt.Errorf("%w, and takes no new point", room.ErrShort)
 )
 
 // watchedLog has a point follow each write.
@@ -71,7 +71,7 @@ func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error
 		return nil, err
 	}
 	if cause == app.BeforeRewind {
-		edit.Forget = nil // one of them may be where it goes
+		edit.Forget, edit.Squeeze = nil, ledger.Squeeze{} // one of them may be where it goes
 	}
 	var committed <-chan error
 	propose := func() {
@@ -96,40 +96,42 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	if err := e.tenure.Level().Require(format.Five, "history"); err != nil {
 		return nil, err
 	}
-	var edit ledger.Edit
 	var now time.Time // by which no point is old
 	if e.checkClock(cause) {
 		now = e.now()
 	}
 	state := e.State()
 	release, deployed := state.Release()
-	points, room := state.History.Points, e.node.HistoryRoom(state)
-	excess := len(points)
-	switch {
-	case !deployed || release.KeepsHistoryFor() == app.NoHistory:
-		refusal = ErrNoHistory
-	case room == 0:
-		refusal = ErrNoHistoryRoom
-	default:
-		var err error
-		if excess, edit.Bytes, err = e.tenure.Machine().Fit(state.History, room); err != nil {
-			return nil, err
-		}
-		if cause != "" {
-			edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}
-		}
+	if !deployed || release.KeepsHistoryFor() == app.NoHistory {
+		return forgetAll(state.History), ErrNoHistory
 	}
-	if excess == 0 && edit.Add.Cause == "" && !state.HistoryNeedsEdit(now, room) {
+	space := e.node.HistoryRoom(state)
+	excess, bytes, err := e.tenure.Machine().Fit(state, space)
+	if err != nil {
+		return nil, err
+	}
+	edit := ledger.Edit{Bytes: bytes}
+	if space.AutomaticBytes == 0 {
+		refusal = ErrNoHistoryRoom
+	} else if cause != "" {
+		edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}
+	}
+	if len(excess) == 0 && edit.Add.Cause == "" && !state.HistoryIsOverdue(now) {
 		return nil, refusal
 	}
-	for _, p := range points[:excess] {
-		edit.Forget = append(edit.Forget, p.ID)
-		if !errors.Is(refusal, ErrNoHistory) {
-			edit.Squeeze = ledger.Squeeze{UnixMS: e.now().UnixMilli(), Label: cmp.Or(p.Label, edit.Squeeze.Label, state.History.Squeeze.Label)}
-		}
-	}
-	edit.Forget = append(edit.Forget, ledger.Outlived(points[excess:], now, release.KeepsHistoryFor())...)
+	edit.Forget, edit.Squeeze = state.History.Thin(ledger.Outlived(state.History.Points, now, release.KeepsHistoryFor()), excess, e.now())
 	return &edit, refusal
+}
+
+func forgetAll(history ledger.History) *ledger.Edit {
+	if len(history.Points) == 0 {
+		return nil
+	}
+	var edit ledger.Edit
+	for _, p := range history.Points {
+		edit.Forget = append(edit.Forget, p.ID)
+	}
+	return &edit
 }
 
 // now is the time for points.
@@ -139,7 +141,7 @@ func (e *Epoch) now() time.Time { return time.Now().Add(-time.Duration(e.clockLe
 func (e *Epoch) checkClock(cause app.Cause) (confirmed bool) {
 	state, now := e.State(), e.now()
 	release, _ := state.Release()
-	if cause == "" && !state.HistoryNeedsEdit(now, math.MaxInt64) {
+	if cause == "" && !state.HistoryIsOverdue(now) {
 		return false
 	}
 	if e.clockLead.Load() == 0 && !now.Before(state.History.Newest().Time()) && len(ledger.Outlived(state.History.Points, now, release.KeepsHistoryFor())) == 0 {

@@ -11,8 +11,11 @@ import (
 	"tidewell/internal/stack/ledger"
 )
 
-// ErrChangedMeanwhile calls a rewind off.
-var ErrChangedMeanwhile = errors.New("another deploy or rewind came first, so nothing was rewound")
+// Why a rewind is called off.
+var (
+	ErrChangedMeanwhile = errors.New("another deploy or rewind came first, so nothing was rewound")
+	ErrNoWayBack        = errors.New("the history has no room for the way back, so nothing was rewound")
+)
 
 // Rewind is a sleep that saves no image, and whose seal takes the volumes back to a point.
 type Rewind struct {
@@ -22,6 +25,9 @@ type Rewind struct {
 
 // PlanRewind makes every sleep a rewind, until withdraw succeeds. That fails while a Save has taken it up.
 func (e *Epoch) PlanRewind(plan Rewind) (withdraw func() bool, _ error) {
+	if err := e.checkWayBack(plan.To); err != nil {
+		return nil, err
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.rewind != nil {
@@ -36,6 +42,17 @@ func (e *Epoch) PlanRewind(plan Rewind) (withdraw func() bool, _ error) {
 		}
 		return e.rewind != &plan
 	}, nil
+}
+
+// checkWayBack bounds what rewinds abandon, since no lack of room drops it afterwards.
+func (e *Epoch) checkWayBack(to uint64) error {
+	state := e.State()
+	room := e.node.HistoryRoom(state)
+	bytes, err := e.tenure.Machine().AbandonedBytes(state, to, room)
+	if err == nil && bytes > room.Bytes {
+		return fmt.Errorf("%w: those of earlier rewinds take %d MiB of %d; deploy with a larger --disk, or use `tidewell fork --at`", ErrNoWayBack, bytes>>20, room.Bytes>>20)
+	}
+	return err
 }
 
 func (e *Epoch) isRewinding() bool {

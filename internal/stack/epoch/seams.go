@@ -70,7 +70,7 @@ type Node interface {
 	// DiskFree returns the least room among the replicas.
 	DiskFree() int64
 	// HistoryRoom returns what the points may take.
-	HistoryRoom(ledger.State) int64
+	HistoryRoom(ledger.State) ledger.Room
 	// ClockLead asks the other replicas how far this node's clock is ahead.
 	ClockLead() (lead time.Duration, known bool)
 	// IsAlone reports whether no other replica could take the stack.

@@ -39,9 +39,9 @@ func (d *diary) deploy() { d.add(Record{Kind: KindRelease, Release: d.next()}) }
 
 func (d *diary) point(after time.Duration, cause app.Cause, label string) Point {
 	d.now = d.now.Add(after)
-	d.add(Record{Kind: KindPoint, History: &Edit{
-		Add: Point{UnixMS: d.now.UnixMilli(), Cause: cause, Label: label}, Forget: Outlived(d.History.Points, d.now, app.DefaultHistory),
-	}})
+	edit := Edit{Add: Point{UnixMS: d.now.UnixMilli(), Cause: cause, Label: label}}
+	edit.Forget, edit.Squeeze = d.History.Thin(Outlived(d.History.Points, d.now, app.DefaultHistory), nil, d.now)
+	d.add(Record{Kind: KindPoint, History: &edit})
 	return d.History.Newest()
 }
 
@@ -76,20 +76,22 @@ func TestAPointAgesOnlyOnceItIsThePast(t *testing.T) {
 
 func TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease(t *testing.T) {
 	d := newDiary()
+	var asked []Point
 	for range 300 {
 		d.deploy()
-		d.point(time.Second, app.Marked, "old")
+		asked = append(asked, d.point(time.Second, app.Marked, "old"))
 	}
-	marked := d.point(time.Second, app.Marked, "kept")
-	var unlabelled []Point
+	asked = append(asked, d.point(time.Second, app.BeforeRestore, ""), d.point(time.Second, app.BeforeRewind, ""))
+	var automatic []Point
 	for range 300 {
 		d.deploy()
-		unlabelled = append(unlabelled, d.point(time.Second, app.BeforeDeploy, ""))
+		automatic = append(automatic, d.point(time.Second, app.BeforeDeploy, ""))
 	}
-	require.Subset(t, d.History.Points, append(unlabelled[290:], marked))
+	require.Equal(t, Points(slices.Concat(asked[300-28:], automatic[298:])), d.History.Points)
+	require.Equal(t, Squeeze{UnixMS: d.now.UnixMilli(), Label: "old"}, d.History.Squeeze)
 	needs, err := NeedsOf(Hint{d.State}, nil)
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(needs.Releases), mostReleasesInPoints)
+	require.LessOrEqual(t, len(needs.Releases), mostReleasesInPoints+KeptReleases)
 	for _, p := range d.History.Points {
 		require.True(t, slices.ContainsFunc(needs.Releases, func(r app.Release) bool { return r.Version == p.Version }))
 	}

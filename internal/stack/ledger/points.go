@@ -55,34 +55,6 @@ func (m *Machine) eachVolumeWithPoints(h History, do func(app.Part, *volume.Stor
 	return nil
 }
 
-// Fits reports whether points of that size are sure to stay. An eighth is left free, so that they are seldom counted.
-func Fits(bytes, roomBytes int64) bool { return bytes <= roomBytes-roomBytes/8 }
-
-// Fit returns how many of the oldest points must go for the rest to fit in a room, and what those take.
-func (m *Machine) Fit(h History, roomBytes int64) (excess int, bytes int64, err error) {
-	err = m.eachVolumeWithPoints(h, func(_ app.Part, store *volume.Store) error {
-		bytes += store.HistoryBytes()
-		return nil
-	})
-	if err != nil || bytes <= roomBytes {
-		return 0, bytes, err
-	}
-	fromEach := make([]int64, len(h.Points)+1)
-	err = m.eachVolumeWithPoints(h, func(part app.Part, store *volume.Store) error {
-		var newestFirst []uint64
-		for _, p := range slices.Backward(h.Points) {
-			newestFirst = append(newestFirst, *p.Volume(part))
-		}
-		sums, err := store.SumPoints(newestFirst)
-		for i, sum := range sums {
-			fromEach[len(h.Points)-1-i] += sum
-		}
-		return err
-	})
-	excess = slices.IndexFunc(fromEach, func(bytes int64) bool { return Fits(bytes, roomBytes) })
-	return excess, fromEach[excess], err
-}
-
 // keptPoints leaves out those that a volume has dropped, as one that is ahead of the state may have.
 func (m *Machine) keptPoints(h History) []Point {
 	points := slices.Clone(h.Points)

@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"tidewell/internal/app"
 )
 
 const (
@@ -10,7 +13,6 @@ const (
 	agePerGap = 5
 	// These bound the State, which every wake reads.
 	mostPoints, mostReleasesInPoints = 200, 30
-	sparedLabels                     = 15
 )
 
 // Outlived lists the points that go at this time. A point's age counts from the next one,
@@ -28,14 +30,14 @@ func Outlived(points []Point, now time.Time, keepFor time.Duration) (ids []uint6
 			kept = append(kept, p)
 		}
 	}
-	return append(ids, beyondBounds(kept)...)
+	return ids
 }
 
-// beyondBounds leaves room for one more point. The oldest go first, but the latest labels stay.
-func beyondBounds(points []Point) (ids []uint64) {
+// beyondBounds leaves room for one more point. Automatic ones go first, but for the newest, and then the oldest.
+func beyondBounds(points []Point) (excess []Point) {
 	var spared, others []Point
-	for _, p := range slices.Backward(points) {
-		if p.Label != "" && len(spared) < sparedLabels {
+	for i, p := range slices.Backward(points) {
+		if p.Cause.Rank() > app.Automatic || i == len(points)-1 {
 			spared = append(spared, p)
 		} else {
 			others = append(others, p)
@@ -46,15 +48,37 @@ func beyondBounds(points []Point) (ids []uint64) {
 		if count+1 < mostPoints && (versions[p.Version] || len(versions)+1 < mostReleasesInPoints) {
 			count, versions[p.Version] = count+1, true
 		} else {
-			ids = append(ids, p.ID)
+			excess = append(excess, p)
 		}
 	}
-	return ids
+	return excess
 }
 
-// HistoryNeedsEdit reports whether it is worth a record of its own: the history is over its room, or a point is a day past its time.
-func (s State) HistoryNeedsEdit(now time.Time, roomBytes int64) bool {
+// Thin returns all that an Edit forgets: the outlived points, those that have no room, and those beyond the bounds on number.
+// The Squeeze, which is zero if all go in their time, tells of the last two kinds.
+func (h History) Thin(outlived []uint64, excess []Point, now time.Time) (forget []uint64, squeeze Squeeze) {
+	rest := slices.DeleteFunc(slices.Clone(h.Points), func(p Point) bool { return slices.Contains(outlived, p.ID) || slices.Contains(excess, p) })
+	excess = append(beyondBounds(rest), excess...)
+	for _, p := range h.Points {
+		if slices.Contains(outlived, p.ID) {
+			forget = append(forget, p.ID)
+		} else if slices.Contains(excess, p) {
+			forget = append(forget, p.ID)
+			squeeze = Squeeze{UnixMS: now.UnixMilli(), Label: cmp.Or(squeeze.Label, h.Squeeze.Label)}
+			if p.Cause.Rank() > app.Automatic {
+				squeeze.Label = cmp.Or(p.Label, string(p.Cause))
+			}
+		}
+	}
+	return forget, squeeze
+}
+
+// HistoryIsOverdue reports whether a point is a day past its time, which is worth a record of its own.
+func (s State) HistoryIsOverdue(now time.Time) bool {
 	release, _ := s.Release()
 	points := s.History.Points
-	return s.History.Bytes > roomBytes || len(points) > 1 && now.Sub(points[1].Time())-24*time.Hour > release.KeepsHistoryFor()
+	return len(points) > 1 && now.Sub(points[1].Time().Add(24*time.Hour)) > release.KeepsHistoryFor()
 }
+
+// MayExceed reports whether the points were so large, when last counted, that some may have to go.
+func (h History) MayExceed(room Room) bool { return h.Bytes > 0 && h.mayExceed(room, h.Bytes) }

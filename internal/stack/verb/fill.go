@@ -1,6 +1,7 @@
 package verb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -20,11 +21,22 @@ var (
 // Fill gives a new stack the content of volumes, and then its first release, before which it serves nothing.
 // It calls note before the first write, and again before the release is recorded. Its error ends the work.
 func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part]*volume.Store, release app.Release, note func(whole bool) error) error {
+	var bytes int64
+	for _, store := range volumes {
+		bytes += store.UsedBytes()
+	}
+	filling, done, err := m.ClaimRoom(ctx, id, bytes, 0)
+	if err != nil {
+		return err
+	}
+	defer done()
 	v, err := m.Visit(ctx, id, stack.ToDeploy)
 	if err != nil {
 		return err
 	}
-	err = fillVolumes(ctx, v, volumes, note)
+	if err = fillVolumes(filling, v, volumes, note); err != nil {
+		err = cmp.Or(context.Cause(filling), err)
+	}
 	failpoint.Hit("fill.copied")
 	if v.Leave(); err != nil {
 		return err

@@ -65,7 +65,7 @@ func (f *fileSystem) steerWrites() (told func()) {
 	if f.writeThrough {
 		margin *= 2 // or it would turn with every temporary file
 	}
-	if short := min(quota, disk) < margin; short == f.writeThrough {
+	if short := min(quota, disk, f.roomToUnshare()) < margin; short == f.writeThrough {
 		return func() {}
 	}
 	f.writeThrough = !f.writeThrough

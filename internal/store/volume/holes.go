@@ -1,6 +1,10 @@
 package volume
 
-import "tidewell/internal/store/volume/cow"
+import (
+	"slices"
+
+	"tidewell/internal/store/volume/cow"
+)
 
 // blockState is what a block of a file takes up.
 type blockState uint8
@@ -9,6 +13,7 @@ const (
 	hole     blockState = iota // nothing
 	reserved                   // quota, but no disk: it is all zeros
 	stored
+	shared // stored, and a point or another volume has it too, so to overwrite it takes disk
 )
 
 // blockStates describes the blocks from first up to end.
@@ -35,7 +40,17 @@ func (f *fileSystem) blockStates(n *node, first, end uint64) ([]blockState, erro
 			states[i] = reserved
 		}
 	}
-	return states, nil
+	if pointers == nil || !slices.Contains(states, stored) {
+		return states, nil
+	}
+	return states, f.store.view(func(st *state) error {
+		for i, p := range pointers {
+			if _, inOverlay := n.pendingBlock(first + uint64(i)); !inOverlay && states[i] == stored && st.file.Shares(p) {
+				states[i] = shared
+			}
+		}
+		return nil
+	})
 }
 
 // heldFrom counts the blocks that are no holes, from one on.

@@ -7,18 +7,13 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/store/statefile"
+	"tidewell/internal/store/room"
 )
 
 // Unlimited is more room than any volume takes, and can still be added to.
 const Unlimited = math.MaxInt64 / 4
 
 const (
-	// A volume leaves as much free on each replica's disk as it holds itself, up to
-	// mostLeftBytes. So the largest stop first, and the rest keep room for their logs and images.
-	mostLeftBytes = statefile.VolumeLeavesBytes
-	// smallVolumeBytes is what any volume may hold. It could not help a full disk by stopping.
-	smallVolumeBytes = 64 << 20
 	// mappedOverdraftBytes is how far stores into a mapped hole, which nothing can refuse, may pass the limits.
 	mappedOverdraftBytes = 64 << 20
 	// fullBytes is the room below which a volume is called full.
@@ -42,14 +37,9 @@ type limits struct {
 	readAt, changedAt    time.Time
 }
 
-// diskRoom returns how much a volume may grow on disks that have that much free. It may be negative.
-func diskRoom(usedBytes, freeBytes int64) int64 {
-	return max(smallVolumeBytes-usedBytes, (freeBytes-usedBytes)/2, freeBytes-mostLeftBytes)
-}
-
 // Full reports whether a volume has all but reached its quota, or its share of a replica's disk.
 func Full(usedBytes, quotaBytes, diskFreeBytes int64) (quota, disk bool) {
-	return quotaBytes-usedBytes < fullBytes, diskRoom(usedBytes, diskFreeBytes) < fullBytes
+	return quotaBytes-usedBytes < fullBytes, room.ToGrow(usedBytes, diskFreeBytes) < fullBytes
 }
 
 // room returns what is left of the quota and of the disks.
@@ -66,7 +56,15 @@ func (f *fileSystem) room() (quota, disk int64) {
 			f.diskFree, f.takenSince, f.changedAt = free, 0, now
 		}
 	}
-	return f.quotaBytes - f.usedBytes, diskRoom(f.usedBytes, f.diskFree-f.takenSince)
+	return f.quotaBytes - f.usedBytes, room.ToGrow(f.usedBytes, f.diskFree-f.takenSince)
+}
+
+// roomToUnshare goes by the last reading of the disks.
+func (f *fileSystem) roomToUnshare() int64 {
+	if f.quotaBytes == 0 || f.opts.DiskFree == nil {
+		return Unlimited
+	}
+	return room.ToUnshare(f.usedBytes, f.diskFree-f.takenSince)
 }
 
 func (f *fileSystem) leastRoom() int64 {
@@ -101,7 +99,7 @@ func (f *fileSystem) checkRoom(g growth, growthBytes int64) error {
 // affordable returns how many of the blocks from first on may be written.
 func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirty bool) int {
 	var overdraft int64
-	var promised uint64 // the blocks before this one are never refused
+	var promised uint64 // the blocks before this one are not refused as growth
 	switch {
 	case f.cachesWrites() && dirty:
 		return len(states) // steerWrites bounds them
@@ -112,8 +110,19 @@ func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirt
 		overdraft = mappedOverdraftBytes
 	}
 	quota, disk := f.room()
+	unshare := f.roomToUnshare()
+	if dirty {
+		unshare += mappedOverdraftBytes
+	} else if f.cachesWrites() && unshare < int64(len(states))*blockBytes {
+		unshare += f.allowance(n.growthTo(n.size))
+	}
 	for i, state := range states {
-		if state == stored {
+		if state == shared {
+			if unshare -= blockBytes; unshare < 0 {
+				return i
+			}
+		}
+		if state == stored || state == shared {
 			continue
 		}
 		if disk -= blockBytes; state == hole {

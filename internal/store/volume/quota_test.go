@@ -119,7 +119,7 @@ func TestStoresIntoAMappedHoleAreKeptOrEndTheMount(t *testing.T) {
 }
 
 func TestAVolumeLeavesRoomOnADiskThatIsReportedLate(t *testing.T) {
-	const freeBytes = 3 * smallVolumeBytes
+	const freeBytes = 192 << 20
 	eachKind(t, MountOptions{QuotaBytes: 10 << 30, DiskFree: func() int64 { return freeBytes }}, func(t *testing.T, f *fixture) {
 		f.log.forget = true
 		_, accepted := f.fill("big", freeBytes)

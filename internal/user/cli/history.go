@@ -46,6 +46,6 @@ func (v *historyVerb) Run(ctx context.Context, api *client.Client) error {
 
 func warnOfShortDisk(history client.History) {
 	if history.ShortOfDisk {
-		fmt.Fprintf(os.Stderr, "A node of the app is short of disk, so a point or mark may go once %s has changed after it.\n", units.BytesSize(float64(history.RoomBytes)))
+		fmt.Fprintln(os.Stderr, "A node of the app is short of disk, so automatic points may go early. Marks stay, and writes may be refused.")
 	}
 }

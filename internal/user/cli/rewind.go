@@ -52,9 +52,6 @@ func (v *rewindVerb) describe(preview client.RewindPreview) string {
 	if len(preview.Variables) > 0 && !v.KeepEnv {
 		text += fmt.Sprintf("These variables go back too, unless you add --keep-env: %s.\n", strings.Join(preview.Variables, ", "))
 	}
-	if preview.MayBeFinal {
-		text += "THIS MAY BE FINAL: the history has less room than the app has data, so what is abandoned may not be kept.\n"
-	}
 	if preview.Uncounted != "" {
 		return text + "It empties the cache for good, with any queued jobs. They could not be counted: " + preview.Uncounted
 	}

@@ -27,7 +27,7 @@ type History struct {
 	// UsedBytes is about what they take beyond the present, on each replica.
 	UsedBytes int64 `json:"used_bytes"`
 	RoomBytes int64 `json:"room_bytes"`
-	// ShortOfDisk says that the room is less than usual, because of one of the app's nodes.
+	// ShortOfDisk says that automatic points have less room than that, because of one of the app's nodes.
 	ShortOfDisk bool `json:"short_of_disk,omitempty"`
 	// Squeezed is when points last went for lack of room, and LostLabel the latest that has gone that way.
 	Squeezed  time.Time `json:"squeezed,omitzero"`
@@ -49,8 +49,6 @@ type RewindPreview struct {
 	Point Point `json:"point"`
 	// Variables names those that would change.
 	Variables []string `json:"variables,omitempty"`
-	// MayBeFinal says that the history may have no room for what the rewind abandons.
-	MayBeFinal bool `json:"may_be_final,omitempty"`
 	// QueuedJobs counts BullMQ's and Sidekiq's, unless Uncounted says why not.
 	QueuedJobs int64  `json:"queued_jobs"`
 	Uncounted  string `json:"uncounted,omitempty"`

@@ -9,7 +9,7 @@ Replicas now move from the first to the second. By the earlier rule they moved t
 
 **Cause.** `gauges` gives each sharer an equal part of the disk's size, whatever is free. New replicas are placed by the same gauge.
 
-**Its limit,** by reading. A cramped node takes no replica, so a tenth of the disk or 16 GiB stays free, whichever is less. But its apps then have little room to grow, and [lose points](short-disk-drops-young-marks.md).
+**Its limit,** by reading. A cramped node takes no replica, so a tenth of the disk or 16 GiB stays free, whichever is less. But its apps then have little room to grow, and [lose automatic points](../fixed/short-disk-drops-young-marks.md).
 
 **A way.** Share out the free space plus the bytes of all sharers, which a node does not know yet. Capping the size at four times the free space needs no new report, but was not tried for moves back and forth.
 

@@ -71,3 +71,8 @@ func (f *File) Live() Set { return Set{slices.Clone(f.live)} }
 
 // KeptBytes returns the size of what is kept and not live.
 func (f *File) KeptBytes() int64 { return f.kept.without(f.live).sizeBytes() }
+
+// Shares reports whether a block stays on the disk once it is replaced, for a point, a lender or a borrower.
+func (f *File) Shares(p Pointer) bool {
+	return f.kept.has(p.Slot) || f.borrowed.has(p.Slot) || f.lent.has(p.Slot)
+}

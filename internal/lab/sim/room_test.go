@@ -1,0 +1,52 @@
+package sim_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/lab/sim"
+	"tidewell/internal/stack/verb"
+	"tidewell/internal/store/room"
+)
+
+func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
+	t.Parallel()
+	var left []app.Cause
+	out := scenario{run: func(t *testing.T, w *sim.World) int {
+		l := &pointsRun{plannedRun: &plannedRun{lifeCycleRun: newLifeCycleRun(t, w, 3)}}
+		defer l.stop()
+		home := caller{l.Node(1).Process(), w.Dice("home")}
+		m := managerOf(home.Process)
+		l.write(home)
+		mark, markErr := verb.Mark(home.Ctx, m, stackID, app.Marked, "monday")
+		l.write(home)
+		rewound, err := verb.Rewind(home.Ctx, m, stackID, mark.ID, sameRelease)
+		if err := errors.Join(markErr, err); err != nil {
+			l.Failf("mark and rewind: %v", err)
+		}
+		l.diskFree[3].Store(100 << 20)
+		l.write(home)
+		if _, err := verb.Mark(home.Ctx, m, stackID, app.Marked, "tuesday"); !errors.Is(err, room.ErrShort) {
+			l.Failf("a mark on a short disk gave %v", err)
+		}
+		if err := verb.Fill(home.Ctx, m, stackID, nil, app.Release{}, nil); !errors.Is(err, room.ErrShort) {
+			l.Failf("a restore onto a short disk gave %v", err)
+		}
+		l.Sleep(time.Hour)
+		state, _ := m.Peek(stackID)
+		for _, p := range state.History.Points {
+			left = append(left, p.Cause)
+		}
+		l.diskFree[3].Store(100 << 30)
+		if _, err := verb.Rewind(home.Ctx, m, stackID, rewound.Undo, sameRelease); err != nil {
+			l.Failf("undo the rewind: %v", err)
+		}
+		return 0
+	}}.once(t, 1)
+	require.Empty(t, out.failures)
+	require.Equal(t, []app.Cause{app.Marked, app.BeforeRewind, app.AfterRewind}, left)
+}

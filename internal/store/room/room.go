@@ -1,0 +1,45 @@
+// Package room says who gives way as a node's disk fills, and keeps the account of what is left.
+//
+// What can be made again goes first, and confirmed data never:
+//
+//  1. [IsTight]: an app's automatic points shrink to [TightHistoryBytes].
+//  2. [IsShort]: they go, passing work ends, and new marks, rewinds and forks are refused.
+//  3. [ToGrow]: volumes stop growing, the largest first.
+//  4. [ToUnshare]: blocks that a point or a fork also has can no longer be overwritten.
+package room
+
+import (
+	"errors"
+
+	"tidewell/internal/store/statefile"
+)
+
+const (
+	// TightHistoryBytes is what an app's automatic points may take of a tight disk.
+	TightHistoryBytes = 64 << 20
+	// marginBytes is kept for logs and images, and for what is written before a disk's next report.
+	marginBytes = 256 << 20
+	// smallVolumeBytes is what any volume may hold. It could not help a full disk by stopping.
+	smallVolumeBytes = 64 << 20
+)
+
+// ErrShort refuses or ends work for which a disk has no room.
+var ErrShort = errors.New("a node of the app is short of disk")
+
+// IsTight reports whether a disk is half way to being short for an app with so much data.
+func IsTight(dataBytes, freeBytes int64) bool { return IsShort(dataBytes, freeBytes/2) }
+
+// IsShort reports whether a disk is close to refusing the writes of an app with so much data.
+func IsShort(dataBytes, freeBytes int64) bool {
+	return freeBytes < min(dataBytes, statefile.VolumeLeavesBytes)+marginBytes
+}
+
+// ToGrow returns how much a volume may grow, which may be negative. It leaves as much free as it holds, up to a bound.
+func ToGrow(usedBytes, freeBytes int64) int64 {
+	return max(smallVolumeBytes-usedBytes, (freeBytes-usedBytes)/2, freeBytes-statefile.VolumeLeavesBytes)
+}
+
+// ToUnshare returns how much a volume may overwrite of the blocks that stay on the disk for others. It may be negative.
+func ToUnshare(usedBytes, freeBytes int64) int64 {
+	return freeBytes - min(max(usedBytes, smallVolumeBytes), marginBytes)
+}
