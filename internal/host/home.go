@@ -1,7 +1,9 @@
 package host
 
 import (
+	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
 )
 
 // guideToScratch is the process's volume.Guide. A folder is made only once it is asked for, so that no wake has to rebuild the others.
@@ -16,4 +18,12 @@ func (p *process) guideToScratch(tid int, name string) bool {
 		_ = scratch.Lchown(name, p.in.uid, p.in.uid) // also if another thread has just made it
 	}
 	return true
+}
+
+// withHome gives a release the home that it has on every one of the stack's nodes.
+func (in *Instance) withHome(release app.Release) app.Release {
+	if in.spec.MayRunOnOldest != nil && in.spec.MayRunOnOldest() {
+		return service.WithTempHome(release)
+	}
+	return service.WithHome(release)
 }

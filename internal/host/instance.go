@@ -261,7 +261,7 @@ func (in *Instance) program(name app.Part, webPort int) program {
 }
 
 func (in *Instance) webProgram(release app.Release, bundleDir string, port int) program {
-	server := in.host.opts.Programs.Web(release, port)
+	server := in.host.opts.Programs.Web(in.withHome(release), port)
 	if release.HealthPath != "" {
 		server.HTTPProbe = service.BootProbe(in.hostName(), release.HealthPath)
 	}

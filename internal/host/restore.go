@@ -147,7 +147,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	switch {
 	case err == nil:
 		r.proc.pager = r.restored.Pager()
-		r.proc.predatesProxy = predatesProxy(name, sealed)
+		r.proc.predatesProxy = mayPredateProxy(name, sealed) && !trustsProxy(r.proc.pager.Meta())
 		return nil
 	case r.proc == nil && (errors.Is(err, stub.ErrGone) || errors.Is(err, unix.ESRCH)): // nothing else kills a new stub
 		return fmt.Errorf("%w: %w", err, unix.ENOMEM)

@@ -276,6 +276,10 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 	if name == app.DB || proc.durable {
 		external = fdstate.DropDeleted(external)
 	}
+	trusts, label := proc.volume == app.Web && !proc.predatesProxy, ""
+	if trusts {
+		label = trustsProxyLabel
+	}
 	ref, err := proc.frozen.Save(ctx, capture.SaveOptions{
 		Dir:         dir,
 		Image:       in.imageOptions(name),
@@ -283,6 +287,7 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		Keeping:     in.host.keeping(proc.program, func() *process { return proc }),
 		MemoryBytes: proc.Limits.MemoryBytes,
 		HasLostName: proc.net.box.HasLostName,
+		Label:       label,
 
 		IgnoresStartTimes: name == app.Cache, // Redis reads its stat file for its size
 	})
@@ -295,7 +300,6 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		}
 	}
 	failpoint.HitFor(in.spec.ID.Name(), "saved."+string(name))
-	trusts := proc.volume == app.Web && !proc.predatesProxy
 	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts}, err
 }
 

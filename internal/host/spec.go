@@ -61,6 +61,8 @@ type Spec struct {
 	GuideToScratch func(guide func(tid int, name string) bool) (recall func())
 	// DataFileBytes returns the durable length of a file, by its path within /data. It may be nil if no image is of an earlier release.
 	DataFileBytes func(path string) (int64, error)
+	// MayRunOnOldest reports whether a node of the oldest level may yet run the stack. It does not block, and may be nil.
+	MayRunOnOldest func() bool
 	// HasCacheVolume reports whether the cache can be durable. It may be nil; if not, neither is RecordCache.
 	HasCacheVolume func() bool
 	// RecordCache commits whether the file on the cache's volume is current, and so whether a boot may load it.

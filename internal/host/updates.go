@@ -98,6 +98,8 @@ type partOf struct {
 type fileList struct {
 	ref   image.Ref
 	files []unique.Handle[kept.File] // most images map the same
+
+	trustsProxy bool
 }
 
 func (m *mappedFiles) forget(id app.ID) {
@@ -111,29 +113,37 @@ func (h *Host) FilesOf(id app.ID, part app.Part, ref image.Ref, release app.Rele
 	if part == app.Web && release.OwnRoot {
 		return nil, nil
 	}
-	cached, _ := h.mapped.byFolder.Load(partOf{id, part})
-	list, _ := cached.(fileList)
-	if list.ref != ref {
-		metadata, err := image.ReadMeta(h.ImageDir(id, part), ref)
-		if damage.Proved(err) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		list = fileList{ref: ref}
-		files, _ := capture.MappedFiles(metadata)
-		for _, file := range files {
-			if file.Path == "" || h.kept.Covers(file.Path) {
-				list.files = append(list.files, unique.Make(file))
-			}
-		}
-		h.mapped.byFolder.Store(partOf{id, part}, list)
+	list, err := h.describeImage(id, part, ref)
+	if damage.Proved(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	files := make([]kept.File, len(list.files))
 	for i, file := range list.files {
 		files[i] = file.Value()
 	}
 	return files, nil
+}
+
+func (h *Host) describeImage(id app.ID, part app.Part, ref image.Ref) (fileList, error) {
+	cached, _ := h.mapped.byFolder.Load(partOf{id, part})
+	if list, _ := cached.(fileList); list.ref == ref {
+		return list, nil
+	}
+	metadata, err := image.ReadMeta(h.ImageDir(id, part), ref)
+	if err != nil {
+		return fileList{}, err
+	}
+	list := fileList{ref: ref, trustsProxy: part == app.Web && trustsProxy(metadata)}
+	files, _ := capture.MappedFiles(metadata)
+	for _, file := range files {
+		if file.Path == "" || h.kept.Covers(file.Path) {
+			list.files = append(list.files, unique.Make(file))
+		}
+	}
+	h.mapped.byFolder.Store(partOf{id, part}, list)
+	return list, nil
 }
 
 // Needs returns the system's files that a stack's images on this node map, and
@@ -154,7 +164,10 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	for name, part := range parts {
 		outdated = outdated || part.Note == RenewalNote
 		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
-			outdated = outdated || predatesProxy(name, part)
+			if mayPredateProxy(name, part) {
+				list, err := h.describeImage(id, name, part.Image)
+				outdated = outdated || err == nil && !list.trustsProxy
+			}
 			mapped, _ := h.FilesOf(id, name, part.Image, release) // the next survey asks again
 			files = append(files, mapped...)
 		}
@@ -162,8 +175,16 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	return files, outdated
 }
 
-// predatesProxy reports whether an image's visitors must come from 127.0.0.1, where they would pass for local.
-func predatesProxy(name app.Part, sealed SealedPart) bool {
+// trustsProxyLabel repeats SealedPart.TrustsProxy in the image, since a stack at the oldest level cannot record it.
+const trustsProxyLabel = "trusts the proxy"
+
+func trustsProxy(metadata []byte) bool {
+	label, _ := capture.LabelOf(metadata) // an image that cannot be decoded never runs
+	return label == trustsProxyLabel
+}
+
+// mayPredateProxy reports whether, by its seal, an image's visitors must come from 127.0.0.1, where they would pass for local.
+func mayPredateProxy(name app.Part, sealed SealedPart) bool {
 	return name == app.Web && !sealed.TrustsProxy
 }
 

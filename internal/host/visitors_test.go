@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 	"tidewell/internal/host/sandbox"
 )
 
@@ -24,10 +25,14 @@ func TestVisitorsComeFromTheProxysAddressOnceTheAppTrustsIt(t *testing.T) {
 	s.sleep()
 	requireCaller(proxy, false)
 
-	earlier := s.seal().Parts[app.Web]
-	earlier.TrustsProxy = false
-	s.spec.Sealed.Parts[app.Web] = earlier
+	var err error
+	s.spec.Sealed, err = format.Fit(s.seal(), format.Oldest)
+	require.NoError(t, err)
 	s.restart()
+	requireCaller(proxy, false)
+
+	s.Instance.running()[app.Web].predatesProxy = true // so its next image is as an earlier release's
+	s.sleep()
 	requireCaller("127.0.0.1", true)
 	s.sleep()
 	requireCaller("127.0.0.1", true)

@@ -6,6 +6,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/format"
+	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 )
@@ -18,6 +19,14 @@ func (v Visit) BeganWithImage(part app.Part) bool {
 // AcceptsRelease fails if the release has a setting that one of the stack's replicas could not keep.
 func (v Visit) AcceptsRelease(release app.Release) error {
 	return v.user.Tenure().Accepts(ledger.Record{Kind: ledger.KindRelease, Release: release})
+}
+
+// SettleHome writes the default home into a release while a replica's node would give it another, and takes it out afterwards.
+func (v Visit) SettleHome(release app.Release) app.Release {
+	if release = service.WithoutHome(release); v.user.Tenure().Level() < format.Five {
+		return service.WithHome(release)
+	}
+	return release
 }
 
 // CommitRelease records the next release. After an error it may commit all the same: see Conclude.

@@ -89,3 +89,22 @@ func TestARollingUpgradeAcrossTheFirstLevelLosesNoRequestAndNoImage(t *testing.T
 	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1")})
 	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
 }
+
+func TestAnAppHasOneHomeOnNodesOfBothLevels(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1")})
+	upgraded := c.Nodes[0]
+	c.Deploy("early", harness.NodeApp(t, nil), "--no-start", "--node", upgraded.Name)
+	upgraded.Kill()
+	upgraded.Argv[0] = harness.Binary(t, false)
+	c.Restart(upgraded)
+	c.Deploy("late", harness.NodeApp(t, nil), "--no-start", "--node", upgraded.Name)
+	requireHomes := func() {
+		for name, home := range map[string]string{"early": "/tmp", "late": "/data"} {
+			require.Contains(t, "\n"+c.Tidewell("run", name, "--", "env"), "\nHOME="+home+"\n", name)
+		}
+	}
+	requireHomes()
+	upgraded.Stop(c.Context())
+	requireHomes()
+}

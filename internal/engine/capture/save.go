@@ -37,6 +37,8 @@ type SaveOptions struct {
 	HasLostName func(path string, open *unix.Stat_t) bool // see fdstate.Tree
 	// IgnoresStartTimes is for a program that is known to read its stat files only for other fields.
 	IgnoresStartTimes bool
+	// Label stays with the image, for LabelOf. Earlier releases ignore it.
+	Label string
 }
 
 // Save writes the tree as a durable image. The processes stay as they were, so
@@ -65,6 +67,7 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if opts.MemoryBytes > 0 && plan.Bytes() > pager.MostCopies*opts.MemoryBytes {
 		return image.Ref{}, unsupported("forks that would take %d MiB with a copy each of the memory that they share", plan.Bytes()>>20)
 	}
+	s.tree.Descriptors.Label = opts.Label
 	metadata, err := s.tree.encode()
 	if err != nil {
 		return image.Ref{}, err
@@ -81,6 +84,15 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 
 // Platform returns what the image of the last Save runs on.
 func (f *Frozen) Platform() uint64 { return f.platform }
+
+// LabelOf returns the label that an image with this metadata was saved with.
+func LabelOf(metadata []byte) (string, error) {
+	saved, err := decodeTree(metadata)
+	if err != nil {
+		return "", err
+	}
+	return saved.Descriptors.Label, nil
+}
 
 // earlierTree returns the tree that this one was restored from, or an empty one.
 func (s *saver) earlierTree() (*tree, error) {

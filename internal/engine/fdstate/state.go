@@ -32,6 +32,7 @@ type State struct {
 
 	BootedToCountSleeps bool           `cbor:"20,keyasint,omitempty"` // the caller's too: the monotonic clock was meant to count sleeps when the tree booted
 	LastGoCollections   map[int]uint64 `cbor:"21,keyasint,omitempty"` // the caller's too: by pid, where Go has that time
+	Label               string         `cbor:"22,keyasint,omitempty"` // the caller's too: see capture.SaveOptions
 	TempAccessedNanos   map[int]int64  `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
 }
 

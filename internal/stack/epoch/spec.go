@@ -6,6 +6,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -26,6 +27,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
 		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post,
 		DurableCache: e.Before.DurableCache, HasCacheVolume: e.hasCacheVolume, RecordCache: e.recordCache,
+		MayRunOnOldest: e.mayRunOnOldest,
 		Gate: func(ctx context.Context) error {
 			e.calledOut.Store(true)
 			if err := e.AwaitClaim(ctx); err != nil {
@@ -42,6 +44,13 @@ func (e *Epoch) lacksDatabase() bool {
 		return e.State().DBWritten == 0
 	}
 	return e.Before.DBWritten == 0
+}
+
+func (e *Epoch) mayRunOnOldest() bool {
+	if wait.Closed(e.claimed) && e.claimErr == nil {
+		return e.tenure.Level() < format.Five
+	}
+	return e.Before.Level < format.Five
 }
 
 // AwaitClaim returns nil once the epoch has begun, unless it is over.

@@ -22,3 +22,10 @@ func (m *Machine) Salvage(index uint64) {
 	state.History.Points = m.keptPoints(state.History)
 	m.setState(state)
 }
+
+// Detach implements group.Detacher. The end that was meant for a stack is not that of a copy which was opened to save its writes.
+func (m *Machine) Detach() {
+	state := m.State()
+	state.Origin.ExpiresUnix, state.Destroyed = 0, false
+	m.setState(state)
+}

@@ -27,6 +27,12 @@ type Salvager interface {
 	Salvage(index uint64)
 }
 
+// Detacher is a Machine with state that is about its group, and is untrue of a copy that becomes another.
+type Detacher interface {
+	// Detach drops that state.
+	Detach()
+}
+
 // Salvage makes this replica the whole truth of a stranded group, and so may lose records that
 // were acknowledged. The caller vouches that the nodes which are gone never vote again, that the others
 // which it names have forsaken their replicas, and that no whole one is ahead of this.
@@ -71,7 +77,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 		return ErrNotStranded
 	}
 	s.halt(errors.New("replica is being salvaged"))
-	old, fresh, err := s.salvageFolder(s.path(""), voters)
+	old, fresh, err := s.salvageFolder(s.path(""), voters, false)
 	s.mu.Lock()
 	if s.stored = nil; err == nil {
 		s.lastMembers = fresh.Members
@@ -83,7 +89,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 }
 
 // salvageFolder gives a replica that is not loaded a new log, which follows all of its old one.
-func (s *slot) salvageFolder(dir string, voters []peer.ID) (old, fresh wal.Contents, _ error) {
+func (s *slot) salvageFolder(dir string, voters []peer.ID, detach bool) (old, fresh wal.Contents, _ error) {
 	log, old, err := wal.Open(s.host.opts.FS, dir)
 	if err != nil {
 		return old, fresh, err
@@ -95,7 +101,7 @@ func (s *slot) salvageFolder(dir string, voters []peer.ID) (old, fresh wal.Conte
 	if err := fresh.Validate(); err != nil {
 		return old, fresh, err
 	}
-	if fresh.LastRecord, err = s.salvageMachine(filepath.Join(dir, machineName), old, base.Index); err != nil {
+	if fresh.LastRecord, err = s.salvageMachine(filepath.Join(dir, machineName), old, base.Index, detach); err != nil {
 		return old, fresh, err
 	}
 	return old, fresh, log.Rewrite(fresh, true)
@@ -103,7 +109,7 @@ func (s *slot) salvageFolder(dir string, voters []peer.ID) (old, fresh wal.Conte
 
 // salvageMachine applies the whole log, and returns the last record's index. What this replica
 // does not know to be committed may well have been acknowledged.
-func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64) (_ uint64, err error) {
+func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64, detach bool) (_ uint64, err error) {
 	machine, err := s.host.opts.Open(s.id, dir)
 	if err != nil {
 		return 0, fmt.Errorf("open machine: %w", err)
@@ -121,6 +127,9 @@ func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64) (_
 	}
 	if salvager, ok := machine.(Salvager); ok {
 		salvager.Salvage(nextIndex)
+	}
+	if detacher, ok := machine.(Detacher); ok && detach {
+		detacher.Detach()
 	}
 	return machine.Applied(), annotate("checkpoint", machine.Checkpoint())
 }
