@@ -249,6 +249,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
 | [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
+| [half-upgrade-splits-home](bugs/fixed/half-upgrade-splits-home.md) | A | In a half-finished upgrade an app had two homes, and lost what it wrote in one. | fixed |
+| [half-upgrade-visitors-local](bugs/fixed/half-upgrade-visitors-local.md) | A | After a sleep in a half-finished upgrade, an app saw its visitors as 127.0.0.1. | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
@@ -258,6 +260,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
+| [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
 | [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
