@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
@@ -149,7 +150,7 @@ func (r *Repairer) serveConcede(_ context.Context, _ peer.ID, id group.ID) (stru
 // partner returns the node that is to have a recovered group's second copy, or zero.
 func (r *Repairer) partner() peer.ID {
 	self := []member.Node{r.Members.Self()}
-	candidates := new(note).willing(voters{kept: self}, placement.ByLoad(r.Members.Neighbours()))
+	candidates := possiblePartners(self, r.Members.Neighbours())
 	partner, _ := recruit(self, self, candidates)
 	ctx, cancel := context.WithTimeout(r.ctx, r.Tick)
 	defer cancel()
@@ -157,6 +158,17 @@ func (r *Repairer) partner() peer.ID {
 		return next.ID // the best may have died since its last probe
 	}
 	return partner.ID
+}
+
+// possiblePartners passes over the nodes that are short of room, unless no other will do.
+func possiblePartners(self []member.Node, neighbours []member.Neighbour) []member.Node {
+	n := note{passedOver: map[peer.ID]time.Time{}}
+	for _, other := range neighbours {
+		if other.Cramped {
+			n.passedOver[other.ID] = time.Now().Add(time.Hour)
+		}
+	}
+	return n.willing(voters{kept: self}, placement.ByLoad(neighbours))
 }
 
 // resume waits until a recovered group has its second copy, and tells the cluster where it is.

@@ -60,6 +60,10 @@ func (a *API) createIfNew(call *stackCall, pick pickNodes) error {
 		}
 	} else if err == nil && (entry.MovedAt != 0 || a.summaries(ctx, []directory.App{entry})[entry.ID].Epoch != 0) {
 		return nil
+	} else if err == nil {
+		if unbegun, err := a.Cluster.Groups.Unbegun(ctx, directory.GroupID(entry.ID), entry.Replicas); !unbegun {
+			return err
+		}
 	}
 	if err == nil {
 		err = by.mayUse(entry)

@@ -56,8 +56,8 @@ func (s *slot) loseMachine(cause error) {
 	if !s.onDisk || s.machineLost {
 		return
 	}
-	if status, _ := s.status(); slices.Equal(status.Members.All(), []peer.ID{s.host.opts.Self}) {
-		s.pause(cause) // there is no better copy
+	if status, _ := s.status(); !status.Members.Joint() && slices.Equal(status.Members.Voters, []peer.ID{s.host.opts.Self}) {
+		s.pause(cause) // a learner is no better copy: it is still being filled from this one
 		return
 	}
 	s.host.opts.Logger.Error("replica's data is damaged; it waits for a copy from the other members", "group", s.id, "err", cause)

@@ -52,3 +52,20 @@ func TestAMachineThatIsBeingCheckedCanAskForItsMembers(t *testing.T) {
 		c.write(1, 3, 1)
 	})
 }
+
+func TestALoneVoterIsNotGivenUpForALearnerThatHasNoCopy(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 2, func(c *cluster) {
+		c.create(1)
+		c.write(1, 0, 3)
+		c.nodes[2].kill()
+		g := c.lead(1)
+		require.NoError(c.t, g.Enrol(c.ctx(), 2))
+		c.host(1).Damaged(testGroup)
+		g.Close()
+		time.Sleep(time.Millisecond)
+		require.Zero(c.t, c.host(1).Stats().Damaged)
+		time.Sleep(time.Second)
+		c.write(1, 3, 1)
+	})
+}
