@@ -38,7 +38,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
 | Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
-| Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a release's files are merged in without undoing the app's. |
+| Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a persisted one follows the release only until the app writes there. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [choosing-whole-loads](design/choosing-whole-loads.md) | A part is loaded whole only where that costs less than the faults that its earlier wakes had. Stands: yes. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
@@ -169,6 +169,7 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [absent-founder-cannot-vote](bugs/open/absent-founder-cannot-vote.md) | A | An app that was made while a node was down does not survive one more fault. | open |
 | [damaged-point-stops-copies](bugs/open/damaged-point-stops-copies.md) | A | A bad block in an old point keeps a last replica from being copied or recovered. | open |
+| [volume-in-tmp-is-memory](bugs/open/volume-in-tmp-is-memory.md) | A | An image's `VOLUME` beneath `/tmp` is memory, so a boot empties it. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
@@ -246,6 +247,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
 | [archive-forgets-what-was-lost](bugs/fixed/archive-forgets-what-was-lost.md) | A | After `recover`, the archive forgot the apps, domains and tokens that were lost | fixed |
 | [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
+| [copied-database-gets-journal](bugs/fixed/copied-database-gets-journal.md) | A | A deploy put a developer's SQLite journal beside the live database. | fixed |
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
@@ -265,6 +267,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
+| [persisted-file-replaced-as-it-opens](bugs/fixed/persisted-file-replaced-as-it-opens.md) | A | With `--overlap`, a deploy could replace a persisted file just as the old version opened it. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
 | [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
@@ -273,6 +276,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
+| [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
@@ -353,7 +357,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [drained-never-renewed](bugs/fixed/drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so. | fixed |
 | [postgres-mixed-modules](bugs/fixed/postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server. | fixed |
 | [archive-called-current](bugs/fixed/archive-called-current.md) | B | The archive called apps current that a restore gave back wrong, or not at all | fixed |
+| [broken-release-replaces-stopped-app](bugs/fixed/broken-release-replaces-stopped-app.md) | B | A release with a broken front page replaced a working one that was stopped. | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
+| [cancelled-deploy-mixes-files](bugs/fixed/cancelled-deploy-mixes-files.md) | B | A cancelled deploy left a mix of two releases' files. | fixed |
+| [command-reverts-persisted-files](bugs/fixed/command-reverts-persisted-files.md) | B | A command during a deploy put the old release's files back. | fixed |
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
@@ -364,6 +371,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
+| [failed-deploy-replaces-files](bugs/fixed/failed-deploy-replaces-files.md) | B | A failed deploy left its files in a persisted folder. | fixed |
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/host/service"
 )
 
@@ -41,7 +42,7 @@ func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
 func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Writer) error {
 	in, healthPath := c.in, c.release.HealthPath
 	in.mu.Lock()
-	current, currentDir := in.release, in.bundleDir
+	current := in.release
 	in.mu.Unlock()
 	var status int
 	server.HTTPProbe = server.HTTPProbe.Noting(&status)
@@ -63,16 +64,31 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 	} else if out != nil {
 		fmt.Fprintf(out, "%v. Trying whether the current release does better; --health-path would spare that.\n", objection)
 	}
-	earlier := in.webProgram(current, currentDir, server.Port)
-	earlier.HTTPProbe = server.HTTPProbe
-	err := c.start(ctx, earlier, nil)
-	if errors.Is(err, errHasFiles) {
+	isBetter, err := c.servesFrontPage(ctx, current, server)
+	if err != nil {
 		return err
-	} else if err == nil {
-		_, err = c.proc.probeHTTP(ctx, frontPage)
-	}
-	if err == nil {
+	} else if isBetter {
 		server.HTTPProbe = frontPage
 	}
 	return c.start(ctx, server, out)
+}
+
+// servesFrontPage boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
+func (c *Candidate) servesFrontPage(ctx context.Context, current app.Release, server program) (bool, error) {
+	dir, err := c.in.findBundle(ctx)
+	if damage.Proved(err) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("try the current release: %w", err)
+	} else if current.Static != "" {
+		return true, nil
+	}
+	earlier := c.in.webProgram(current, dir, server.Port)
+	earlier.HTTPProbe = server.HTTPProbe
+	if err = c.start(ctx, earlier, nil); errors.Is(err, errHasFiles) {
+		return false, err
+	} else if err == nil {
+		_, err = c.proc.probeHTTP(ctx, service.FrontPageProbe(c.in.hostName()))
+	}
+	return err == nil, nil
 }

@@ -41,18 +41,20 @@ type Instance struct {
 	staging   staging
 	trialTurn chan struct{} // holds a token while a backup is tried
 
-	mu        sync.Mutex
-	parts     map[app.Part]*part
-	release   app.Release
-	bundleDir string
-	cache     cacheMode
-	processes map[*process]struct{} // the parts', and every other that has a sandbox
-	webStarts int
-	guests    map[*guest]struct{} // which rule out a freeze
-	refusals  map[*error]struct{} // why no guest is admitted, for each caller of EndGuests
-	thawed    chan struct{}       // not nil while frozen; closed by Thaw
-	traffic   traffic
-	wishes    wishes // as NextWake last found them
+	mu          sync.Mutex
+	parts       map[app.Part]*part
+	release     app.Release
+	bundleDir   string
+	folderTrial *folderTrial
+	furnishing  chan struct{} // see lockFolders
+	cache       cacheMode
+	processes   map[*process]struct{} // the parts', and every other that has a sandbox
+	webStarts   int
+	guests      map[*guest]struct{} // which rule out a freeze
+	refusals    map[*error]struct{} // why no guest is admitted, for each caller of EndGuests
+	thawed      chan struct{}       // not nil while frozen; closed by Thaw
+	traffic     traffic
+	wishes      wishes // as NextWake last found them
 }
 
 // part is guarded by Instance.mu.
@@ -75,17 +77,18 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		return nil, fmt.Errorf("start stack %q: the spec needs ID, Volume, Spend and Gate", spec.ID)
 	}
 	in := &Instance{
-		host:      h,
-		spec:      spec,
-		trialTurn: make(chan struct{}, 1),
-		log:       h.logs.Open(spec.ID),
-		parts:     map[app.Part]*part{},
-		release:   spec.Release,
-		bundleDir: spec.BundleDir,
-		cache:     cacheMode{durable: spec.DurableCache},
-		processes: map[*process]struct{}{},
-		guests:    map[*guest]struct{}{},
-		refusals:  map[*error]struct{}{},
+		host:       h,
+		spec:       spec,
+		trialTurn:  make(chan struct{}, 1),
+		log:        h.logs.Open(spec.ID),
+		parts:      map[app.Part]*part{},
+		release:    spec.Release,
+		bundleDir:  spec.BundleDir,
+		furnishing: make(chan struct{}, 1),
+		cache:      cacheMode{durable: spec.DurableCache},
+		processes:  map[*process]struct{}{},
+		guests:     map[*guest]struct{}{},
+		refusals:   map[*error]struct{}{},
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.uid, in.releaseUID = h.uids.lease(spec.ID)

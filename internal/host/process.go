@@ -39,6 +39,7 @@ type program struct {
 	offline   bool // its release has outbound traffic off
 	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
 	yieldsFiles bool
+	isCandidate bool // it is started by a deploy that is not decided
 }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
@@ -83,6 +84,8 @@ type process struct {
 	drained chan struct{}
 	held    chan struct{} // unless nil, new connections wait until it is closed
 	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
+
+	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
 
 	closeOnce sync.Once
 	gone      chan struct{} // closed by watch, after the part's state has been updated
@@ -311,5 +314,8 @@ func (p *process) close() {
 		p.in.mu.Lock()
 		defer p.in.mu.Unlock()
 		delete(p.in.processes, p)
+		if p.leftFolders != nil {
+			close(p.leftFolders)
+		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/damage"
+	"tidewell/internal/host/furnish"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
@@ -63,8 +64,9 @@ type Candidate struct {
 	release   app.Release
 	bundleDir string
 	leave     func()
-	standIn   *start // not nil if the current version had to go first
-	evicted   bool   // and it was running
+	standIn   *start       // not nil if the current version had to go first
+	evicted   bool         // and it was running
+	trial     *folderTrial // nil unless it changes the files of a persisted folder
 	decided   sync.Once
 }
 
@@ -100,6 +102,9 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 		return err
 	}
 	probe := c.deployProbe(ctx)
+	if err := c.prepareFolders(ctx, network, out); err != nil {
+		return err
+	}
 	if hasFiles, err := in.hasFiles(ctx, c.release); err != nil {
 		return err
 	} else if hasFiles { // which a migration may rewrite too
@@ -141,6 +146,7 @@ func (c *Candidate) start(ctx context.Context, server program, out io.Writer) (e
 	if err := c.freePort(ctx, server.Port, out); err != nil {
 		return err
 	}
+	server.isCandidate = true
 	if c.proc, err = in.newProcess(server, out); err != nil {
 		return err
 	}
@@ -290,6 +296,7 @@ func (c *Candidate) Abandon() {
 		if c.proc != nil {
 			c.proc.close()
 		}
+		c.decideFolders(furnish.Failed)
 		c.in.mu.Lock()
 		c.stepDown()
 		c.in.mu.Unlock()
@@ -304,6 +311,7 @@ func (c *Candidate) Abandon() {
 func (c *Candidate) Promote() {
 	c.decided.Do(func() {
 		defer c.leave()
+		defer c.decideFolders(furnish.Current)
 		in, p := c.in, c.in.parts[app.Web]
 		in.mu.Lock()
 		defer in.mu.Unlock()

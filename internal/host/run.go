@@ -37,6 +37,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	defer in.endBackOff()
 	program := appProgram(in.host.opts.Programs.Command(in.withHome(spec.Release), spec.Argv), "run", spec.Release, spec.BundleDir)
 	program.yieldsFiles = in.isAheadOfApp(spec.Release) && !spec.Release.Overlap
+	program.isCandidate = in.isOnTrial(spec.Release)
 	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)
 }
 

@@ -135,8 +135,10 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	spent := s.in.inBackground(func() error {
 		return s.trace.time("spend", func() error { return s.in.spec.Spend(ctx, s.name) })
 	})
-	if err := s.findBundle(ctx); err != nil {
-		return nil, err
+	if s.name == app.Web {
+		if _, err := s.in.findBundle(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if s.sealed.HasProcess() {
 		var proc *process
@@ -167,23 +169,22 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	return s.boot(ctx)
 }
 
-// findBundle gets the app's files if the instance began without them.
-func (s *start) findBundle(ctx context.Context) error {
-	in := s.in
+// findBundle returns the folder of the current release's files, which the instance may have begun without.
+func (in *Instance) findBundle(ctx context.Context) (string, error) {
 	in.mu.Lock()
-	known := in.bundleDir != ""
+	dir := in.bundleDir
 	in.mu.Unlock()
-	if known || s.name != app.Web || in.spec.FindBundle == nil {
-		return nil
+	if dir != "" || in.spec.FindBundle == nil {
+		return dir, nil
 	}
 	dir, err := in.spec.FindBundle(ctx)
 	if err != nil {
-		return bundleError{err}
+		return "", bundleError{err}
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.bundleDir = cmp.Or(in.bundleDir, dir) // a deploy may have come between
-	return nil
+	return in.bundleDir, nil
 }
 
 // bundleError says that the current release's files are not to be had now.

@@ -59,26 +59,11 @@ func (p *process) attachVolumeForWake(ctx context.Context) error {
 	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
+	if p.volume == app.Web {
+		p.useFolders()
+	}
 	if err := p.showPersisted(); err != nil {
 		return &restoreError{err} // the app has removed one, which a boot makes again
 	}
 	return nil
-}
-
-// furnishFolders readies the writable folders for a new program.
-func (p *process) furnishFolders(ctx context.Context) error {
-	job := p.folders
-	if len(job.Persist)+len(job.Scratch) == 0 && job.WorkDir == "" {
-		return nil
-	}
-	root, err := p.cell.OpenRoot()
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	job.UID = p.in.uid
-	if err := job.Run(ctx, root, p.output.File); err != nil {
-		return err
-	}
-	return p.showPersisted()
 }

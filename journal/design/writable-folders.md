@@ -1,6 +1,6 @@
 # Writable folders
 
-Topic: Data and ownership. Folders of a release are mounts of the volume or of `/tmp`, and a release's files are merged in without undoing the app's.
+Topic: Data and ownership. Folders of a release are mounts of the volume or of `/tmp`, and a persisted one follows the release only until the app writes there.
 
 **Problem.** Ready-made apps write uploads, databases and caches beside their code, and a release is read-only. Trying public apps showed it at once: each needed links or patches.
 
@@ -29,6 +29,17 @@ So it counts only if it has more than what distributions and package managers le
 
 **Limits.** An app that renames a folder in `/data/.persisted` boots at its next wake, with a new one. If it also makes another of that name, the wake shows that one. With 3,000 files and 73 MB, on three nodes with their data in memory, a first deploy took 11 s, one with a changed file 5.6 s with its upload, and a restart 0.4 s.
 
-## When a release's file is put aside
+## One owner for the whole folder
 
-A release's new file is put aside where it might harm the app's own data. That happens if the app has changed or is writing one of the release's files in that folder, or if the new file would replace one beside a file of the app's, or is named after one, as `db-wal` is.
+The rules above lost rows a third and a fourth time: [a copy's journal](../bugs/fixed/copied-database-gets-journal.md), and [a store in subfolders](../bugs/fixed/store-in-subfolders-mixed.md). Each rule guessed which files belong together. Now the record keeps the stock that releases have put there, and a folder that differs from it in any file's name, content or time is the app's for good.
+
+A folder that equals its stock is exchanged whole. These were weighed by reading:
+
+| Option | Verdict |
+|---|---|
+| Replace files beside a running version, with leases | It may open a file between the look and the rename. Dropped: files change only while no program has the volume |
+| `RENAME_EXCHANGE` of the folder | Mounts follow the old folder, and an image's `/data` cannot be renamed |
+| **Park the entries, move the new ones in, and record each phase** | Can be undone from any step. Costs room for both sets until the deploy is decided |
+| Undo whenever an earlier version starts | A restored backup has a later version's record, and would lose its writes. So only the deploy that has failed undoes a folder that was written. After a crash such a folder stays, and is the app's |
+
+Files that the next release lacks were hard to decide. Leaving them puts an old journal beside a new database; removing them loses uploads that came with a first release only. They are moved aside and named, and a release with no file in the folder changes nothing.

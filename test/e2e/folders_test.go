@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bufio"
 	_ "embed"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +16,10 @@ var foldersSource string
 
 func TestWritableFolders(t *testing.T) {
 	runTogether(t, map[string]scenario{
-		"lasting":  persistedFilesLast,
-		"changing": noChangeOfTheListLosesAFile,
+		"lasting":   persistedFilesLast,
+		"changing":  noChangeOfTheListLosesAFile,
+		"following": eachReleaseSeesItsOwnFiles,
+		"stopped":   aBrokenReleaseDoesNotReplaceAStoppedOne,
 	})
 }
 
@@ -62,6 +66,41 @@ func persistedFilesLast(t *testing.T, c *harness.Cluster, name string) {
 	c.Tidewell("restore", name, backup, "--yes")
 	want.Rows = backedUp
 	visit(1)
+}
+
+func eachReleaseSeesItsOwnFiles(t *testing.T, c *harness.Cluster, name string) {
+	release := func(prices, migrate string) string {
+		return siteFolder(t, map[string]string{"Procfile": "web: node site.js\nrelease: " + migrate, "content/prices": prices,
+			"site.js": `require("http").createServer((_, response) => response.end(require("fs").readFileSync("content/prices"))).listen(process.env.PORT)`})
+	}
+	c.Deploy(name, release("first", "true"), "--persist", "content", "--overlap")
+	require.Contains(t, c.Refused("deploy", name, release("failed", "touch content/lock; false")), "release command")
+	require.Equal(t, "first", c.GetPatiently(c.Live(), name, "/").Body)
+
+	deploy := c.Command("deploy", name, release("second", "echo migrating; sleep 1"))
+	deploy.Stderr = nil
+	said, err := deploy.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, deploy.Start())
+	listed := ""
+	for lines := bufio.NewScanner(said); lines.Scan(); {
+		if lines.Text() == "migrating" {
+			listed = inData(c, name, "ls /app/content")
+		}
+	}
+	require.NoError(t, deploy.Wait())
+	require.Equal(t, []string{"prices"}, strings.Fields(listed))
+	require.Equal(t, "second", c.GetPatiently(c.Live(), name, "/").Body)
+}
+
+func aBrokenReleaseDoesNotReplaceAStoppedOne(t *testing.T, c *harness.Cluster, name string) {
+	release := func(status string) string {
+		return siteFolder(t, map[string]string{"content/status": status, "site.js": `require("http").createServer((request, response) =>
+response.writeHead(request.url == "/" ? +require("fs").readFileSync("content/status") : 404).end()).listen(process.env.PORT)`})
+	}
+	c.Deploy(name, release("200"), "--persist", "content", "--no-start")
+	require.Contains(t, c.Refused("deploy", name, release("500")), "500")
+	require.Equal(t, "200", inData(c, name, "cat /app/content/status"))
 }
 
 func deployOutput(t *testing.T, c *harness.Cluster, args ...string) string {

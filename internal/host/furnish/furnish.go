@@ -35,16 +35,49 @@ type Job struct {
 	Persist, Scratch []string
 	// WorkDir, unless empty, is a folder below /data or /tmp to make.
 	WorkDir string
+	// Standing is the release's, and Alone says that no other program has the volume. Jobs on one volume must run one at a time.
+	Standing Standing
+	Alone    bool
+	// Volume is the node's path of the volume, for a job without a sandbox.
+	Volume string
 }
+
+// Standing says what a release may do to the persisted folders.
+type Standing int
+
+// The standings of a release.
+const (
+	Current Standing = iota // its files take their places for good
+	OnTrial                 // they take them until a job as Current or Failed
+	Failed                  // the folders go back to what they were before its trial
+	Other                   // it sees the folders as they are
+)
+
+// ErrNotAlone means that a persisted folder's files must change, which they do only while no program has the volume.
+var ErrNotAlone = errors.New("the release changes the files of a persisted folder that another program uses")
+
+const notAloneStatus = 3
 
 // Run does the job in the sandbox whose root is given. It tells notices what of the release the app will not see.
 func (j Job) Run(ctx context.Context, sandboxRoot *os.File, notices io.Writer) error {
+	return j.run(ctx, notices, sandboxRoot)
+}
+
+// RunOnVolume is Run for the persisted folders alone, which need no sandbox.
+func (j Job) RunOnVolume(ctx context.Context, dir string, notices io.Writer) error {
+	j.Volume, j.Scratch, j.WorkDir = dir, nil, ""
+	return j.run(ctx, notices)
+}
+
+func (j Job) run(ctx context.Context, notices io.Writer, files ...*os.File) error {
 	input, _ := json.Marshal(j) // of plain values
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, reexec.Self())
 	cmd.Args = []string{helperName}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(input), notices, &complaint, []*os.File{sandboxRoot}
-	if err := cmd.Run(); err != nil {
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(input), notices, &complaint, files
+	if err := cmd.Run(); cmd.ProcessState.ExitCode() == notAloneStatus {
+		return ErrNotAlone
+	} else if err != nil {
 		return fmt.Errorf("fill the app's writable folders: %s", cmp.Or(strings.TrimSpace(complaint.String()), err.Error()))
 	}
 	return nil
@@ -56,7 +89,9 @@ func runHelper() {
 	if err == nil {
 		err = job.doAsTenant("/proc/self/fd/3")
 	}
-	if err != nil {
+	if errors.Is(err, ErrNotAlone) {
+		os.Exit(notAloneStatus)
+	} else if err != nil {
 		fmt.Fprint(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -65,8 +100,12 @@ func runHelper() {
 
 func (j Job) doAsTenant(sandboxRoot string) error {
 	files, filesErr := os.OpenRoot(j.Files)
-	data, dataErr := os.OpenRoot(sandboxRoot + app.DataDir)
-	temp, tempErr := os.OpenRoot(sandboxRoot + app.TempDir)
+	data, dataErr := os.OpenRoot(cmp.Or(j.Volume, sandboxRoot+app.DataDir))
+	var temp *os.Root
+	var tempErr error
+	if j.Volume == "" {
+		temp, tempErr = os.OpenRoot(sandboxRoot + app.TempDir)
+	}
 	if err := cmp.Or(filesErr, dataErr, tempErr, syscall.Setgroups(nil), syscall.Setgid(j.UID), syscall.Setuid(j.UID)); err != nil {
 		return err
 	}
@@ -76,7 +115,9 @@ func (j Job) doAsTenant(sandboxRoot string) error {
 
 func (j Job) do(files, data, temp *os.Root, notices io.Writer) (err error) {
 	if len(j.Persist) > 0 {
-		err = j.merge(files, data, notices)
+		if err := j.follow(files, data, notices); err != nil {
+			return err
+		}
 	}
 	for _, folder := range j.Scratch {
 		err = errors.Join(err, j.fillScratch(files, temp, folder))
@@ -95,15 +136,16 @@ const maxScratchBytes = 64 << 20
 func (j Job) fillScratch(files, temp *os.Root, folder string) error {
 	var total int64
 	from, to := app.InBundle(folder, j.OwnRoot), strings.TrimPrefix(app.ScratchDir, app.TempDir+"/")+folder
-	return eachFolder(files, from, "", func(below string, entries []os.FileInfo) error {
-		err := temp.MkdirAll(to+below, 0o755)
-		for _, info := range entries {
-			if total += max(info.Size(), 4096); total > maxScratchBytes {
-				return fmt.Errorf("the release has over %d MiB in %s, which each boot would copy to memory: exclude those files, or persist the folder", maxScratchBytes>>20, folder)
-			}
-			name := below + "/" + info.Name()
-			err = cmp.Or(err, copyFile(temp, to+name, files, from+name, info))
-		}
+	if err := temp.MkdirAll(to, 0o755); err != nil {
 		return err
+	}
+	return walk(files, from, "", func(below string, info os.FileInfo) error {
+		if !info.IsDir() {
+			total += max(info.Size(), 4096)
+		}
+		if total > maxScratchBytes {
+			return fmt.Errorf("the release has over %d MiB in %s, which each boot would copy to memory: exclude those files, or persist the folder", maxScratchBytes>>20, folder)
+		}
+		return copyFile(temp, to+below, files, from+below, info)
 	})
 }

@@ -34,6 +34,8 @@ func (i *Image) Volumes(notices io.Writer) (persist, scratch []string) {
 			if i.hasAnyIn(i.files, app.DataDir) {
 				persist = append(persist, app.DataDir)
 			}
+		case app.Within(name, app.TempDir):
+			fmt.Fprintf(notices, "The VOLUME %s cannot be persisted, since /tmp is memory: each boot empties it. Have the app keep its data in another folder, such as /data.\n", name)
 		case app.Within(name, "/run", "/var/run", "/var/lock", "/var/tmp"):
 			scratch = append(scratch, name)
 		case app.Within(path.Join("/", i.WorkDir), name) && i.files.holdsFile(name):

@@ -2,10 +2,22 @@ package oci
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
 )
+
+func TestAVolumeInTmpIsNamed(t *testing.T) {
+	image, notices := imageOf(t, "main=code"), &strings.Builder{}
+	image.config.Volumes = map[string]struct{}{"/tmp/store": {}}
+	require.NoError(t, image.Flatten())
+	persist, _ := image.Volumes(notices)
+	require.Contains(t, notices.String(), "/tmp/store")
+	known.Bug(t, "volume-in-tmp-is-memory", func(t known.T) { require.Equal(t, []string{"/tmp/store"}, persist) })
+}
 
 func TestVolumesBecomeWritableFolders(t *testing.T) {
 	image := imageOf(t, "run/ var/run->../run srv/app/main=code data/seed=rows mnt/disk/ store->/mnt/disk")

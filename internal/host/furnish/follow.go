@@ -1,0 +1,220 @@
+package furnish
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"syscall"
+
+	"tidewell/internal/app"
+)
+
+// follower keeps a persisted folder equal to the release's until the app writes anywhere in it. From then on it changes nothing there.
+type follower struct {
+	Job
+	files, data *os.Root
+	notices     io.Writer
+	record
+}
+
+func placeOf(folder string) string { return onVolume(app.PersistedAt(folder)) }
+
+func (j Job) follow(files, data *os.Root, notices io.Writer) (err error) {
+	for _, folder := range append(slices.Clone(j.Persist), "") {
+		if err := data.MkdirAll(placeOf(folder), 0o755); err != nil {
+			return err
+		}
+	}
+	if j.Standing == Other {
+		return nil
+	}
+	f, source := &follower{Job: j, files: files, data: data, notices: notices}, fmt.Sprintf("%s %q", j.Bundle, j.Persist)
+	if f.record, err = readRecord(data); err != nil {
+		return err
+	}
+	if j.Standing == Failed {
+		return f.endSwaps(f.undo)
+	}
+	if f.Merged != source {
+		if err := f.endSwaps(f.undoUnlessWritten); err != nil {
+			return err
+		}
+		for _, folder := range j.Persist {
+			if err := f.followIn(folder); err != nil {
+				return err
+			}
+		}
+		f.Merged = source
+		if err := f.save(); err != nil {
+			return err
+		}
+	}
+	if j.Standing == OnTrial {
+		return nil
+	}
+	return f.endSwaps(f.settle)
+}
+
+// cut lets tests end the work as a crash would.
+var cut = func() {}
+
+func (f *follower) save() error {
+	cut()
+	defer cut()
+	return f.write(f.data)
+}
+
+func (f *follower) followIn(folder string) error {
+	shipped := tree{}
+	err := f.eachShipped(folder, func(from, below string, info fs.FileInfo) (err error) {
+		shipped[keyOf(folder+below)], err = itemOf(f.files, from, info)
+		return err
+	})
+	if err := cmp.Or(err, f.data.MkdirAll(placeOf(folder), 0o755)); err != nil {
+		return err
+	}
+	present, isWritten, err := f.inspect(folder)
+	switch {
+	case err != nil:
+		return err
+	case isWritten:
+		if !app.Within(folder, f.Owned...) {
+			f.Owned = append(f.Owned, folder)
+		}
+		f.Stock.replace(folder, nil)
+		return f.putAside(folder, shipped)
+	case len(shipped.files()) == 0, maps.EqualFunc(shipped.files(), present.files(), item.looksLike):
+		// A release with no file there leaves what an earlier one brought along, such as old uploads.
+		return f.makeFolders(folder)
+	case !f.Alone:
+		return ErrNotAlone
+	}
+	return f.swapIn(folder, shipped)
+}
+
+// eachShipped visits what the release has in a folder, but for the files by which git keeps an empty one.
+func (f *follower) eachShipped(folder string, visit func(from, below string, info fs.FileInfo) error) error {
+	top := app.InBundle(folder, f.OwnRoot)
+	return walk(f.files, top, "", func(below string, info fs.FileInfo) error {
+		if name := info.Name(); !info.IsDir() && (name == ".gitignore" || info.Size() == 0 && (name == ".keep" || name == ".gitkeep")) {
+			return nil
+		}
+		return visit(top+below, below, info)
+	})
+}
+
+// makeFolders adds the release's empty folders.
+func (f *follower) makeFolders(folder string) error {
+	return f.eachShipped(folder, func(_, below string, info fs.FileInfo) error {
+		if !info.IsDir() {
+			return nil
+		}
+		return makeFolderIfFree(f.data, placeOf(folder)+below)
+	})
+}
+
+var errWritten = errors.New("the app has written there")
+
+// inspect reports whether the app has added, changed or removed any file in a folder. If not, it returns what is there.
+func (f *follower) inspect(folder string) (present tree, isWritten bool, _ error) {
+	if app.Overlaps(folder, f.Owned) {
+		return nil, true, nil
+	}
+	present, stock := tree{}, f.Stock.within(folder)
+	err := walk(f.data, placeOf(folder), "", func(below string, info fs.FileInfo) (err error) {
+		name := folder + below
+		was, isKnown := stock[keyOf(name)]
+		if len(stock) == 0 && !f.Preceded[digestOf(name)] { // format 5 kept no stock
+			was.version, isKnown = f.Brought[digestOf(name)]
+		}
+		if !info.IsDir() && (!isKnown || !was.mayBe(info)) {
+			return errWritten
+		}
+		is, err := itemOf(f.data, placeOf(folder)+below, info)
+		if present[keyOf(name)] = is; err == nil && !info.IsDir() && is.version != was.version {
+			return errWritten
+		}
+		return err
+	})
+	if err == nil && len(stock) == 0 {
+		stock, err = present, f.adopt(folder, present)
+	}
+	if errors.Is(err, errWritten) || isAppsDoing(err) {
+		return nil, true, nil
+	}
+	return present, !maps.Equal(present.files(), stock.files()), err
+}
+
+func isAppsDoing(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// adopt makes a stock of files that format 5 has brought. It fails with errWritten if the app has removed one of the release's,
+// or if the release lacks one of them: those were brought along for good.
+func (f *follower) adopt(folder string, present tree) error {
+	unmatched := present.files()
+	err := f.eachShipped(folder, func(_, below string, info fs.FileInfo) error {
+		_, wasBrought := f.Brought[digestOf(folder+below)]
+		if _, isThere := present[keyOf(folder+below)]; wasBrought && !isThere {
+			return errWritten
+		}
+		delete(unmatched, keyOf(folder+below))
+		return nil
+	})
+	if err != nil || len(unmatched) > 0 {
+		return cmp.Or(err, errWritten)
+	}
+	f.Stock.replace(folder, present.files())
+	return nil
+}
+
+// putAside copies the release's new and changed files to asideDir, unless the app has the same.
+func (f *follower) putAside(folder string, shipped tree) error {
+	var names []string
+	err := f.eachShipped(folder, func(from, below string, info fs.FileInfo) error {
+		if info.IsDir() {
+			return nil
+		}
+		name := folder + below
+		last, next, aside := f.Brought[digestOf(name)], shipped[keyOf(name)].version, onVolume(asideDir)+name
+		f.Brought[digestOf(name)] = next
+		isAside := f.holds(aside, next)
+		if next == last && !isAside || f.holds(placeOf(folder)+below, next) {
+			return nil
+		}
+		if names = append(names, name); isAside {
+			return nil
+		} else if err := clearWay(f.data, aside); err != nil {
+			return err
+		}
+		return copyFile(f.data, aside, f.files, from, info)
+	})
+	if err == nil && len(names) > 0 {
+		fmt.Fprintf(f.notices, "The app has written in %s, so no release changes it. Putting %s of the release's in %s.\n", folder, some(names), asideDir)
+	}
+	return err
+}
+
+// holds is false unless the file can be shown to have that version.
+func (f *follower) holds(name string, v version) bool {
+	info, err := f.data.Lstat(name)
+	if err != nil || !v.mayBe(info) {
+		return false
+	}
+	it, err := itemOf(f.data, name, info)
+	return err == nil && it.version == v
+}
+
+func some(names []string) string {
+	const most = 10
+	slices.Sort(names)
+	if len(names) > most {
+		return fmt.Sprintf("%q and %d more files", names[:most], len(names)-most)
+	}
+	return fmt.Sprintf("%q", names)
+}

@@ -1,0 +1,193 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/furnish"
+)
+
+// commandPatience is how long a change of a persisted folder's files waits for the commands that see the folder.
+const commandPatience = 30 * time.Second
+
+var errFoldersInUse = errors.New("the release changes the files of a persisted folder, which a running command or backup uses: try again when that has ended")
+
+// folderTrial gives the volume to a candidate whose files are in a persisted folder, so that its failure undoes nobody else's write.
+type folderTrial struct {
+	release app.Release
+	decided chan struct{}
+}
+
+func (in *Instance) isOnTrial(release app.Release) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	t := in.folderTrial
+	return t != nil && t.release.Version == release.Version && t.release.Created.Equal(release.Created)
+}
+
+// lockFolders keeps new programs from the app's volume until unlock is called. All but the candidate's wait for a trial.
+func (in *Instance) lockFolders(ctx context.Context, isCandidate bool) (unlock func(), _ error) {
+	unlock = func() { <-in.furnishing }
+	for {
+		select {
+		case in.furnishing <- struct{}{}:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		in.mu.Lock()
+		trial := in.folderTrial
+		in.mu.Unlock()
+		if trial == nil || isCandidate {
+			return unlock, nil
+		}
+		unlock()
+		if err := in.wait(ctx, trial.decided); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// folderUsers returns a channel for each program that has the app's volume, which is closed when it has ended.
+func (in *Instance) folderUsers() (versions, commands []chan struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for p := range in.processes {
+		if p.leftFolders != nil && p.source == string(app.Web) {
+			versions = append(versions, p.leftFolders)
+		} else if p.leftFolders != nil {
+			commands = append(commands, p.leftFolders)
+		}
+	}
+	return versions, commands
+}
+
+func (in *Instance) hasNoFolderUsers() bool {
+	versions, commands := in.folderUsers()
+	return len(versions)+len(commands) == 0
+}
+
+func (p *process) useFolders() {
+	p.in.mu.Lock()
+	defer p.in.mu.Unlock()
+	p.leftFolders = make(chan struct{})
+}
+
+func (in *Instance) awaitCommands(ctx context.Context, out io.Writer) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, commandPatience, errFoldersInUse)
+	defer cancel()
+	_, commands := in.folderUsers()
+	if len(commands) > 0 {
+		fmt.Fprintf(out, "Waiting up to %v for running commands, since the release changes the files of a persisted folder.\n", commandPatience)
+	}
+	for _, ended := range commands {
+		if err := in.wait(ctx, ended); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	return nil
+}
+
+// furnishFolders readies the writable folders for a new program.
+func (p *process) furnishFolders(ctx context.Context) error {
+	in, job := p.in, p.folders
+	unlock, err := in.lockFolders(ctx, p.isCandidate)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	defer p.useFolders()
+	if len(job.Persist)+len(job.Scratch) == 0 && job.WorkDir == "" {
+		return nil
+	}
+	root, err := p.cell.OpenRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	job.UID, job.Standing, job.Alone = in.uid, p.standing(), in.hasNoFolderUsers()
+	if err = job.Run(ctx, root, p.output.File); errors.Is(err, furnish.ErrNotAlone) { // as after a deploy with --no-start
+		if err := errors.Join(in.awaitOldVersions(ctx, 0), in.awaitCommands(ctx, p.output.File)); err != nil {
+			return err
+		}
+		job.Alone = in.hasNoFolderUsers()
+		err = job.Run(ctx, root, p.output.File)
+	}
+	if err != nil {
+		return err
+	}
+	return p.showPersisted()
+}
+
+func (p *process) standing() furnish.Standing {
+	p.in.mu.Lock()
+	defer p.in.mu.Unlock()
+	switch {
+	case p.isCandidate && p.in.folderTrial != nil:
+		return furnish.OnTrial
+	case !p.isCandidate && p.version == p.in.release.Version:
+		return furnish.Current
+	}
+	return furnish.Other
+}
+
+// prepareFolders puts aside what the app's own folders cannot take. If another folder's files must change, the candidate gets the volume alone.
+func (c *Candidate) prepareFolders(ctx context.Context, n *network, out io.Writer) error {
+	in := c.in
+	if out == nil {
+		out = io.Discard
+	}
+	if len(c.release.Persist) == 0 {
+		return nil
+	} else if err := c.followOnVolume(ctx, furnish.OnTrial, out); !errors.Is(err, furnish.ErrNotAlone) {
+		return err
+	} else if err := in.awaitCommands(ctx, out); err != nil { // while the current version still serves
+		return err
+	} else if err := c.stopFirst(ctx, n, out, "The release changes the files of a persisted folder, so the current version"); err != nil {
+		return err
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	c.trial = &folderTrial{release: c.release, decided: make(chan struct{})}
+	in.folderTrial = c.trial
+	return nil
+}
+
+// decideFolders ends the trial, if there is one. What fails here is left to the next start.
+func (c *Candidate) decideFolders(outcome furnish.Standing) {
+	in := c.in
+	if c.trial == nil {
+		return
+	}
+	var notices strings.Builder
+	if err := c.followOnVolume(in.ctx, outcome, &notices); err != nil && in.ctx.Err() == nil {
+		in.log.Printf("%v", err)
+	}
+	for notice := range strings.Lines(notices.String()) {
+		in.log.Printf("%s", strings.TrimSpace(notice))
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.folderTrial = nil
+	close(c.trial.decided)
+}
+
+func (c *Candidate) followOnVolume(ctx context.Context, standing furnish.Standing, out io.Writer) error {
+	in, job := c.in, foldersOf(c.release, c.bundleDir, "")
+	unlock, err := in.lockFolders(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	dir, err := in.spec.Volume(ctx, app.Web, in.uid)
+	if err != nil {
+		return fmt.Errorf("mount volume: %w", err)
+	}
+	job.UID, job.Standing, job.Alone = in.uid, standing, c.trial != nil && in.hasNoFolderUsers()
+	return job.RunOnVolume(ctx, dir, out)
+}
