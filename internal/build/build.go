@@ -5,9 +5,6 @@ package build
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -104,7 +100,7 @@ func (b *Builder) run(ctx context.Context, job Job) (digest string, err error) {
 		return "", Failure{err}
 	}
 	spec := b.specOf(job, provided)
-	w, err := b.prepare(ctx, job, installKey(job.Plan, spec.Release, provided))
+	w, err := b.prepare(ctx, job)
 	if err != nil {
 		return "", err
 	}
@@ -150,27 +146,9 @@ func (b *Builder) specOf(job Job, provided map[plan.Runtime]runtimes.Runtime) ho
 	return spec
 }
 
-// installKey is a digest of all that decides which packages get installed, or "" if that is not known.
-func installKey(p plan.Plan, release app.Release, provided map[plan.Runtime]runtimes.Runtime) string {
-	if p.Inputs == "" {
-		return ""
-	}
-	facts := []any{p.Inputs, p.Installed, release.Env, release.ImageEnv}
-	for _, want := range p.Runtimes {
-		facts = append(facts, provided[want])
-	}
-	facts = append(facts, slices.DeleteFunc(slices.Clone(p.Steps), func(s plan.Step) bool { return s.When != plan.ToInstall }))
-	text, _ := json.Marshal(facts) // of plain values
-	sum := sha256.Sum256(text)
-	return hex.EncodeToString(sum[:])
-}
-
 func (b *Builder) runSteps(ctx context.Context, steps []plan.Step, spec host.BuildSpec, w *workspace) error {
-	if w.reused {
-		fmt.Fprintln(spec.Output, "Keeping the last build's packages, as their list has not changed")
-	}
 	for _, step := range steps {
-		if step.When == plan.ToInstall && w.reused || step.When == plan.IfReused && !w.reused {
+		if step.When == plan.IfReused {
 			continue
 		}
 		if spec.Argv = step.Argv; spec.Argv == nil {
@@ -180,15 +158,14 @@ func (b *Builder) runSteps(ctx context.Context, steps []plan.Step, spec host.Bui
 		began := time.Now()
 		err := b.host.Build(ctx, spec)
 		if errors.Is(err, host.ErrBuildExited) {
-			// Packages that were taken over may be the cause, so the next build installs them anew.
-			w.keeps, w.isInstalled = true, step.When != plan.ToInstall && !w.reused
+			w.keeps = true
 			return fmt.Errorf("%s: %w: %s", step.Title, err, cmp.Or(step.Advice, "its output is above"))
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", step.Title, err)
 		}
 		fmt.Fprintf(spec.Output, "    took %v\n", time.Since(began).Round(100*time.Millisecond))
 	}
-	w.keeps, w.isInstalled = true, true
+	w.keeps = true
 	return nil
 }
 

@@ -3,15 +3,12 @@ package build
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"tidewell/internal/build/plan"
@@ -21,24 +18,24 @@ import (
 // cacheLife is how long an app's last build is kept for its next.
 const cacheLife = 7 * 24 * time.Hour
 
-// A build's folder holds the app's, and the key of the packages that are installed in it.
-const appName, keyName = "app", "installed"
+// appName is the tenant's folder, within one that is the node's.
+const appName = "app"
 
 // workspace is the folder of one build. Tenants write to it, so it is reached only through an os.Root.
 type workspace struct {
 	builder *Builder
 	// scratch holds the folders "now" and "last".
-	scratch, owner, key string
-	root                *os.Root
-	// reused says that the last build's packages are in it.
-	reused bool
-	// keeps makes it the next build's cache, and isInstalled lets that one reuse the packages.
-	keeps, isInstalled bool
+	scratch, owner string
+	root           *os.Root
+	// uploaded has the front pages that were there before the first step.
+	uploaded []frontPage
+	// keeps makes it the next build's cache.
+	keeps bool
 }
 
 // prepare unpacks the source, and moves in what is kept of the last build. A build that runs beside another of its app finds none.
-func (b *Builder) prepare(ctx context.Context, job Job, key string) (_ *workspace, err error) {
-	w := &workspace{builder: b, owner: job.Owner, key: key}
+func (b *Builder) prepare(ctx context.Context, job Job) (_ *workspace, err error) {
+	w := &workspace{builder: b, owner: job.Owner}
 	if w.scratch, err = b.bundles.Scratch(); err != nil {
 		return nil, fmt.Errorf("make a folder to build in: %w", err)
 	}
@@ -53,6 +50,7 @@ func (b *Builder) prepare(ctx context.Context, job Job, key string) (_ *workspac
 		w.close()
 		return nil, err
 	}
+	w.uploaded = frontPages(w.root, job.Plan.Publish)
 	return w, nil
 }
 
@@ -62,36 +60,27 @@ func (w *workspace) furnish(p plan.Plan) error {
 	for _, r := range p.Runtimes {
 		err = cmp.Or(err, w.root.MkdirAll(r.Folder(), 0o755))
 	}
-	scratch, openErr := os.OpenRoot(w.scratch)
-	if err = cmp.Or(err, openErr); err != nil {
+	if err != nil {
 		return fmt.Errorf("make a folder to build in: %w", err)
 	}
-	defer scratch.Close()
 	if os.Rename(filepath.Join(w.builder.caches, w.owner), filepath.Join(w.scratch, "last")) != nil {
 		return nil
 	}
-	takeOver := func(from, to string) bool {
-		from, to = path.Join("last", appName, from), path.Join("now", appName, to)
-		_, err := scratch.Lstat(from)
-		return errors.Is(err, fs.ErrNotExist) || cmp.Or(scratch.MkdirAll(path.Dir(to), 0o755), scratch.RemoveAll(to), scratch.Rename(from, to)) == nil
-	}
-	if last, _ := scratch.ReadFile("last/" + keyName); w.key != "" && string(last) == w.key+bootID() {
-		w.reused = !slices.ContainsFunc(p.Installed, func(folder string) bool { return !takeOver(folder, folder) })
+	// Only this fixed name passes between the two trees, in neither of which anything runs. The plan's names are resolved within the new one.
+	last := filepath.Join(w.scratch, "last", appName)
+	if !isFolder(os.Lstat(filepath.Join(last, plan.OwnFolder))) || !isFolder(os.Lstat(filepath.Join(last, plan.CacheFolder))) ||
+		os.Rename(filepath.Join(last, plan.CacheFolder), filepath.Join(w.root.Name(), plan.CacheFolder)) != nil {
+		return nil
 	}
 	for _, folder := range p.Caches {
-		if w.reused || !slices.ContainsFunc(p.Installed, func(in string) bool { return strings.HasPrefix(folder, in+"/") }) {
-			takeOver(shelfOf(folder), folder)
+		if isFolder(w.root.Lstat(shelfOf(folder))) { // a failure costs only the cache
+			_ = cmp.Or(w.root.MkdirAll(path.Dir(folder), 0o755), w.root.RemoveAll(folder), w.root.Rename(shelfOf(folder), folder))
 		}
 	}
-	takeOver(plan.CacheFolder, plan.CacheFolder)
 	return nil
 }
 
-// bootID is part of a key, since a build's files are not synced, and may be cut short by a crash of the machine.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-}
+func isFolder(info fs.FileInfo, err error) bool { return err == nil && info.IsDir() }
 
 // shelfOf returns where one of a plan's caches lies between builds.
 func shelfOf(folder string) string { return plan.CacheFolder + "/" + url.PathEscape("/"+folder) }
@@ -109,17 +98,6 @@ func (w *workspace) finish(p plan.Plan) (err error) {
 	return err
 }
 
-func (w *workspace) openSite(folders []string) (*os.Root, error) {
-	for _, folder := range folders {
-		if _, err := w.root.Stat(path.Join(folder, "index.html")); err == nil {
-			return w.root.OpenRoot(folder)
-		} else if pages, _ := fs.Glob(w.root.FS(), folder+"/index.html"); len(pages) > 0 {
-			return w.root.OpenRoot(path.Dir(pages[0]))
-		}
-	}
-	return nil, fmt.Errorf(`the build left no index.html in %s: name the site's folder with a line such as static = "dist" in tidewell.toml`, strings.Join(folders, " or "))
-}
-
 // close deletes in the background, so that the deploy goes on.
 func (w *workspace) close() {
 	now := filepath.Join(w.scratch, "now")
@@ -129,9 +107,6 @@ func (w *workspace) close() {
 		_ = w.root.Close()
 	}
 	if w.keeps { // a failure costs only the cache
-		if w.isInstalled && w.key != "" {
-			_ = os.WriteFile(filepath.Join(now, keyName), []byte(w.key+bootID()), 0o600)
-		}
 		_ = os.Rename(now, filepath.Join(w.builder.caches, w.owner))
 	}
 	go w.builder.bundles.Discard(w.scratch)

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"path/filepath"
+	"os"
 	"strings"
 	"time"
 
+	"tidewell/internal/store/confined"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
@@ -57,8 +58,13 @@ func checkFolder(dir string, limitBytes int64) error {
 // folderBytes counts the holes in files, which a release does not keep. It passes over what changes under it.
 func folderBytes(dir string) (total int64, _ error) {
 	const entryBytes = 4096
-	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if name := path[len(dir):]; len(name) > maxBuildPathBytes || strings.Count(name, "/") > maxBuildDepth {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer root.Close()
+	err = fs.WalkDir(confined.FS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		if len(name) >= maxBuildPathBytes || strings.Count(name, "/") >= maxBuildDepth {
 			return fmt.Errorf("the build passed the limit of %d nested folders or %d bytes in a path", maxBuildDepth, maxBuildPathBytes)
 		}
 		if err == nil {

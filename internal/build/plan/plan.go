@@ -6,6 +6,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/Masterminds/semver/v3"
 )
@@ -29,8 +30,7 @@ type Plan struct {
 	Env   map[string]string `json:"env,omitempty"`
 	Steps []Step            `json:"steps,omitempty"`
 
-	// Installed is what the steps that install make. It is taken from the last build if that had the same
-	// Inputs, which is a digest of the files that those steps read. With no Inputs it never is.
+	// Installed and Inputs come from clients of earlier releases, and are ignored: every build installs anew.
 	Installed []string `json:"installed,omitempty"`
 	Inputs    string   `json:"inputs,omitempty"`
 	// Caches are folders that last from one build to the next, and are in no release.
@@ -56,14 +56,11 @@ type Runtime struct {
 // Folder returns where a runtime is, unless it is the node's own.
 func (r Runtime) Folder() string { return OwnFolder + "/" + r.Name }
 
-// When says whether a step runs, by whether the last build's packages were taken over.
+// When is a step's condition, from a client of an earlier release.
 type When string
 
-// The zero When is always.
-const (
-	ToInstall When = "install"
-	IfReused  When = "reused"
-)
+// IfReused marks a step for packages that were kept. None are, so it never runs.
+const IfReused When = "reused"
 
 // Step is one line for the shell.
 type Step struct {
@@ -87,6 +84,11 @@ func (p Plan) Check() error {
 	for _, folder := range folders {
 		if !filepath.IsLocal(folder) || path.Clean(folder) != folder {
 			return fmt.Errorf("bad folder %.100q: give a plain path within the app's", folder)
+		}
+	}
+	for _, folder := range p.Caches {
+		if top, _, _ := strings.Cut(folder, "/"); top == "." || top == OwnFolder {
+			return fmt.Errorf("bad cache %.100q: give a folder within the app's, and outside %s", folder, OwnFolder)
 		}
 	}
 	for _, r := range p.Runtimes {

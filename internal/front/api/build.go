@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		held = append(held, current.Bundle)
 	}
 	name := r.PathValue("name")
-	job := build.Job{App: name, Owner: fmt.Sprint(name, ".", entry.Tenure), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
+	job := build.Job{App: name, Owner: cacheOwner(name, entry, by), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
 	if job.Release, err = asked.Change.Apply(current); err != nil {
 		return badRequest(err)
 	} else if err := applyCeiling(&job.Release, current, asked.Change, by.limited); err != nil {
@@ -74,6 +75,11 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		}
 		return end, err
 	})
+}
+
+// cacheOwner tells tokens apart too, since a name that was never deployed passes on within one tenure.
+func cacheOwner(name string, entry directory.App, by caller) string {
+	return fmt.Sprintf("%s.%d.%x", name, entry.Tenure, sha256.Sum256([]byte(name+" "+by.token)))
 }
 
 func (a *API) runBuild(ctx context.Context, job build.Job) (digest string, err error) {

@@ -4,13 +4,18 @@ package site
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
+	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/app"
@@ -46,58 +51,90 @@ func (f Files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "A static site can only be read.", http.StatusMethodNotAllowed)
 		return
 	}
-	root, err := os.OpenRoot(f.Dir)
-	if err != nil {
-		http.Error(w, "The site's files cannot be read.", http.StatusServiceUnavailable)
-		return
-	}
-	defer root.Close()
 	w.Header().Set("Cache-Control", "no-cache")
+	if err := f.answer(w, r); err != nil {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, "The site's files cannot be read.", http.StatusServiceUnavailable)
+	}
+}
+
+// answer has written nothing if it fails.
+func (f Files) answer(w http.ResponseWriter, r *http.Request) error {
 	asked := path.Clean("/" + r.URL.Path)
 	name, isFolder := cmp.Or(asked[1:], "."), asked == "/" || strings.HasSuffix(r.URL.Path, "/")
+	if isHidden(name) {
+		return f.notFound(w, r)
+	}
 	index := path.Join(name, "index.html")
-	switch {
-	case strings.Contains(strings.Replace(asked, "/.well-known/", "/", 1), "/."): // such as .env
-	case !isFolder && (f.serve(w, r, root, name) || f.serve(w, r, root, name+".html")), isFolder && f.serve(w, r, root, index):
-		return
-	case isFile(root, index): // its relative links need the slash
-		http.Redirect(w, r, (&url.URL{Path: asked + "/", RawQuery: r.URL.RawQuery}).String(), http.StatusMovedPermanently)
-		return
-	case f.IsApp && (path.Ext(name) == "" || strings.Contains(r.Header.Get("Accept"), "text/html")) && f.serve(w, r, root, "index.html"):
-		return
+	choices := []string{name, name + ".html", index}
+	if isFolder {
+		choices = []string{index}
 	}
-	notFound(w, r, root)
+	if f.IsApp && (path.Ext(name) == "" || strings.Contains(r.Header.Get("Accept"), "text/html")) {
+		choices = append(choices, "index.html")
+	}
+	for _, choice := range choices {
+		file, err := f.open(choice)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		defer file.Close()
+		if choice == index && !isFolder { // its relative links need the slash
+			http.Redirect(w, r, (&url.URL{Path: asked + "/", RawQuery: r.URL.RawQuery}).String(), http.StatusMovedPermanently)
+			return nil
+		}
+		w.Header().Set("Content-Type", typeOf(choice, file))
+		w.Header().Set("ETag", fmt.Sprintf("%q", f.Version))
+		http.ServeContent(w, r, choice, time.Time{}, file) // a rollback would make a time go back
+		return nil
+	}
+	return f.notFound(w, r)
 }
 
-func isFile(root *os.Root, name string) bool {
+// isHidden is true for names such as .env.
+func isHidden(name string) bool {
+	return name != "." && strings.Contains(strings.Replace("/"+name, "/.well-known/", "/", 1), "/.")
+}
+
+// open gives fs.ErrNotExist only if the site has no such file to show.
+func (f Files) open(name string) (*os.File, error) {
+	root, err := os.OpenRoot(f.Dir)
+	if err != nil {
+		return nil, errUnreadable
+	}
+	defer root.Close()
 	info, err := root.Stat(name)
-	return err == nil && info.Mode().IsRegular()
+	errno, _ := errors.AsType[syscall.Errno](err) // zero for a link that leaves the site
+	if !slices.Contains([]syscall.Errno{0, syscall.ENOENT, syscall.ENOTDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EINVAL}, errno) {
+		return nil, err
+	} else if err != nil || !info.Mode().IsRegular() {
+		return nil, fs.ErrNotExist
+	}
+	top, topErr := filepath.EvalSymlinks(f.Dir)
+	target, err := filepath.EvalSymlinks(filepath.Join(top, name)) // Stat has shown that it stays within
+	if topErr != nil || err != nil {
+		return nil, errUnreadable
+	} else if isHidden(strings.TrimPrefix(target, top+"/")) {
+		return nil, fs.ErrNotExist
+	}
+	return root.Open(name)
 }
 
-// serve gives no time, since a rollback would make that go back.
-func (f Files) serve(w http.ResponseWriter, r *http.Request, root *os.Root, name string) bool {
-	if !isFile(root, name) {
-		return false
-	}
-	file, err := root.Open(name)
-	if err != nil {
-		http.Error(w, "The file cannot be read.", http.StatusServiceUnavailable)
-		return true
-	}
-	defer file.Close()
-	w.Header().Set("ETag", fmt.Sprintf("%q", f.Version))
-	http.ServeContent(w, r, name, time.Time{}, file)
-	return true
-}
+var errUnreadable = errors.New("the site's folder cannot be read")
 
-func notFound(w http.ResponseWriter, r *http.Request, root *os.Root) {
-	page, err := root.Open("404.html")
-	if err != nil {
+func (f Files) notFound(w http.ResponseWriter, r *http.Request) error {
+	page, err := f.open("404.html")
+	if errors.Is(err, fs.ErrNotExist) {
 		http.NotFound(w, r)
-		return
+		return nil
+	} else if err != nil {
+		return err
 	}
 	defer page.Close()
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Type", types[".html"])
 	w.WriteHeader(http.StatusNotFound)
 	_, _ = io.Copy(w, page) // the client may have gone
+	return nil
 }

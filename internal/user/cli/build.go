@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -86,7 +85,7 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 	code := &client.Code{Web: client.Shell(p.commands.Web), Migrate: client.Shell(p.commands.Release), Workers: p.workers(), Env: found.Env, Path: found.Plan.Path}
 	if found.Static != "" {
 		code = &client.Code{Static: found.Static, Env: found.Env}
-		found.Exclude = append(found.Exclude, patternsFor(v.EnvFile, v.Folder)...)
+		found.Exclude = append(found.Exclude, variableFiles(v.Folder, v.EnvFile)...)
 	} else if p.commands.Web == "" {
 		code.Web, code.Migrate = client.Shell(found.Web), client.Shell(found.Release)
 	}
@@ -111,16 +110,6 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 		code.Bundle, err = api.Build(ctx, v.App.Name, client.Build{Change: *change, Plan: found.Plan}, os.Stderr)
 	}
 	return err
-}
-
-// patternsFor returns what leaves a file out of a folder's upload, if it lies there.
-func patternsFor(file, folder string) []string {
-	absoluteFile, _ := filepath.Abs(file)
-	absoluteFolder, _ := filepath.Abs(folder)
-	if name, err := filepath.Rel(absoluteFolder, absoluteFile); file != "" && err == nil && filepath.IsLocal(name) {
-		return []string{"/" + regexp.QuoteMeta(filepath.ToSlash(name))}
-	}
-	return nil
 }
 
 // addSecret makes a key that a framework needs once, as the app keeps its variables.

@@ -126,7 +126,7 @@ func (f *folder) detect(given Given) (App, error) {
 		return f.planFor(python, "", given), nil
 	}
 	procfile, _ := filepath.Abs(filepath.Join(f.dir, "Procfile"))
-	if site := f.siteFolder(); site != "" && len(present) == 0 && f.hasServer() {
+	if site := f.siteFolder(); site != "" && f.hasServer() && (len(present) == 0 || present[0].name == node.name) {
 		return App{}, fmt.Errorf(`%s is missing, and the pages are beside a server's source: create it with a line such as "web: node server.js", `+
 			`or add static = %q to tidewell.toml to publish all of that folder`, procfile, site)
 	} else if len(present) > 0 {
@@ -237,17 +237,13 @@ const installTitle, buildTitle = "Install", "Build"
 // withAssets puts Node's steps before those of the app's own language.
 func withAssets(own, assets App) App {
 	p, a := &own.Plan, assets.Plan
-	if own.Summary += ", and assets by " + assets.Summary; p.Inputs != "" && a.Inputs != "" {
-		p.Inputs += a.Inputs
-	} else {
-		p.Inputs = ""
-	}
+	own.Summary += ", and assets by " + assets.Summary
 	a.Runtimes[0].BuildOnly = p.Runtimes[0].BuildOnly
 	p.Runtimes, p.Path, p.Env = append(p.Runtimes, a.Runtimes...), append(p.Path, a.Path...), merged(a.Env, p.Env)
 	// An asset's build may call the app's own tools, as Tailwind does for gems.
 	firstBuild := slices.IndexFunc(append(slices.Clone(p.Steps), plan.Step{Title: buildTitle}), func(s plan.Step) bool { return s.Title == buildTitle })
 	p.Steps = slices.Insert(p.Steps, firstBuild, a.Steps...)
-	p.Installed, p.Caches = append(p.Installed, a.Installed...), append(p.Caches, a.Caches...)
+	p.Caches = append(p.Caches, a.Caches...)
 	own.Exclude, own.Notices = append(own.Exclude, assets.Exclude...), append(own.Notices, assets.Notices...)
 	return own
 }
@@ -297,11 +293,4 @@ func (f *folder) siteFolder() string {
 		}
 	}
 	return ""
-}
-
-// hasServer reports whether the pages may be only a part of an app, whose source must not be published.
-func (f *folder) hasServer() bool {
-	others := []string{"composer.json", "index.php", "public/index.php", "Cargo.toml", "pom.xml", "build.gradle", "build.gradle.kts", "mix.exs", "deno.json",
-		"server.js", "server.mjs", "server.ts", "server.py", "server.rb", "app.rb", "config.ru", "main.go"}
-	return f.first(slices.Concat(others, ruby.markers, python.markers, golang.markers, []string{"app.py", "main.py"})...) != "" || len(f.glob("*.php", "*/*.php")) > 0 || f.hasListeningScript() || readPackage(f).uses(nodeServers...)
 }

@@ -108,6 +108,10 @@ var cases = map[string]struct {
 	"no package":    {Given{}, files{"index.js": "require('http').createServer(a)", "package.json": "{}", "index.html": ""}, []string{"web=node index.js;"}},
 	"app.js":        {Given{}, files{"app.js": "require('node:http').createServer(a)", "public/index.html": ""}, []string{"error:"}},
 	"page's script": {Given{}, files{"index.js": "document.title", "package.json": "{}", "index.html": ""}, []string{"static=pages"}},
+	"main below":    {Given{}, files{"package.json": `{"main": "src/a.js"}`, "src/a.js": "", "index.html": ""}, []string{"web=node src/a.js;"}},
+	"server below":  {Given{}, files{"package.json": "{}", "api/lib/a.ts": "import e from 'express'", "index.html": ""}, []string{"error:", `static = "."`}},
+	"python below":  {Given{}, files{"backend/requirements.txt": "", "index.html": ""}, []string{"error:", `static = "."`}},
+	"tool beside":   {Given{}, files{"tools/a.js": "require('http').createServer(a)", "public/index.html": ""}, []string{"static=pages [public]"}},
 	"bare python":   {Given{}, files{"server.py": "", "index.html": ""}, []string{"web=python server.py;"}},
 	"dockerfile":    {Given{}, files{"Dockerfile": "", "Cargo.toml": ""}, []string{"dockerfile=Dockerfile;"}},
 }

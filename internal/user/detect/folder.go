@@ -2,8 +2,6 @@ package detect
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"io/fs"
@@ -81,22 +79,6 @@ func (f *folder) scan(names ...string) string {
 
 func (f *folder) toml(name string, into any) {
 	f.fail(name, toml.Unmarshal([]byte(f.text(name)), into))
-}
-
-// digest covers the files that match, with all that is in the folders that do.
-func (f *folder) digest(patterns ...string) string {
-	hash := sha256.New()
-	for _, top := range f.glob(patterns...) {
-		f.fail(top, fs.WalkDir(f, top, func(name string, entry fs.DirEntry, err error) error {
-			if info, statErr := fs.Stat(f, name); err != nil || statErr != nil || !info.Mode().IsRegular() {
-				return err
-			}
-			data, err := fs.ReadFile(f, name)
-			fmt.Fprintf(hash, "%q %x\n", name, sha256.Sum256(data))
-			return err
-		}))
-	}
-	return hex.EncodeToString(hash.Sum(nil))
 }
 
 // find returns the first group of the pattern's first match, or "".

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -149,17 +148,12 @@ func planNode(f *folder, given Given) App {
 			"npm_config_cache": cache + "/npm", "npm_config_update_notifier": "false", "npm_config_audit": "false", "npm_config_fund": "false",
 			"XDG_DATA_HOME": cache, "YARN_CACHE_FOLDER": cache + "/yarn", "HUSKY": "0", "ASTRO_TELEMETRY_DISABLED": "1", "NUXT_TELEMETRY_DISABLED": "1",
 		},
-		Installed: []string{"node_modules", toolsFolder},
-		Caches:    []string{"node_modules/.cache"},
 	}
 	isBerry := m.name == "yarn" && !strings.Contains(m.install, "--production")
 	usesPnP := isBerry && !matches(`nodeLinker:\s*["']?(node-modules|pnpm)`, f.scan(".yarnrc.yml"))
 	if isBerry { // its packages are those in its cache
 		delete(found.Plan.Env, "YARN_CACHE_FOLDER")
 		found.Env["YARN_ENABLE_GLOBAL_CACHE"], found.Env["YARN_ENABLE_TELEMETRY"], found.Env["YARN_GLOBAL_FOLDER"] = "false", "false", "/tmp/.yarn"
-	}
-	if !isBerry && !linksToSource(f, p, m.lock != "") {
-		found.Plan.Inputs = f.digest("package.json", "package-lock.json", "npm-shrinkwrap.json", "pnpm-lock.yaml", "pnpm-workspace.yaml", "yarn.lock", ".npmrc", ".yarnrc", "patches", "prisma")
 	}
 	found.Plan.Steps = nodeSteps(p, m)
 	if m.lock == "" && len(p.Dependencies) > 0 {
@@ -175,32 +169,18 @@ func planNode(f *folder, given Given) App {
 	return found
 }
 
-// linksToSource reports whether an install reads or fills other folders of the repository. A lock file has the digest of an archive there.
-func linksToSource(f *folder, p packageJSON, isLocked bool) bool {
-	isLocal := func(source any) bool {
-		return matches(`^(file:|link:|workspace:|\.)`, fmt.Sprint(source)) && (!isLocked || !matches(`\.(tgz|tar\.gz)$`, fmt.Sprint(source)))
-	}
-	return p.Workspaces != nil || matches(`(?m)^packages:`, f.scan("pnpm-workspace.yaml")) ||
-		slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(p.Dependencies)), maps.Values(p.DevDependencies)), isLocal)
-}
-
 func nodeSteps(p packageJSON, m manager) (steps []plan.Step) {
 	if m.tool != "" {
 		steps = append(steps, plan.Step{
-			Title: "Get " + m.name, When: plan.ToInstall, Advice: "check packageManager and engines in package.json",
+			Title: "Get " + m.name, Advice: "check packageManager and engines in package.json",
 			Command: "npm install --loglevel=error --no-save --prefix " + toolsFolder + " " + quoted(m.tool),
 		})
 	}
-	install := plan.Step{Title: installTitle, When: plan.ToInstall, Command: m.install}
+	install := plan.Step{Title: installTitle, Command: m.install}
 	if m.lock != "" {
 		install.Advice = fmt.Sprintf("if %s is broken or out of date, run `%s install` and commit it", m.lock, m.name)
 	}
 	steps = append(steps, install)
-	for _, hook := range []string{"preinstall", "install", "postinstall", "prepare"} { // they may read the source, and write beside it
-		if p.script(hook) != "" {
-			steps = append(steps, plan.Step{Title: installTitle, When: plan.IfReused, Command: m.name + " run " + hook})
-		}
-	}
 	if script := p.buildScript(); script != "" {
 		steps = append(steps, plan.Step{Title: buildTitle, Command: m.name + " run " + script})
 	}

@@ -77,7 +77,7 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		framework("Astro", "node dist/server/entry.mjs")
 	case builds && builder >= 0 && (builder == 0 || !p.uses(nodeServers...)):
 		site(siteBuilders[builder])
-	case f.first("index.html") != "" && !p.uses(nodeServers...) && f.first("server.js") == "" && !f.hasListeningScript():
+	case f.first("index.html") != "" && !f.hasServer():
 		if builds {
 			site(siteBuilder{name: "its build script", kind: app.StaticPages, publish: []string{"dist", "build", "out", "_site", "public", "."}})
 		}
@@ -92,12 +92,4 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 			}
 		}
 	}
-}
-
-// hasListeningScript tells a server that needs no package from a page's own script of the same name.
-func (f *folder) hasListeningScript() bool {
-	return slices.ContainsFunc(f.glob("*.js", "*.[cm]js"), func(name string) bool {
-		source := f.scan(name)
-		return strings.Contains(source, "createServer(") && matches(`(require\(|from)\s*["'](node:)?http[s2]?["']`, source)
-	})
 }

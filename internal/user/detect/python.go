@@ -60,17 +60,15 @@ const (
 func planPython(f *folder, given Given) App {
 	found := App{Exclude: []string{"/.venv", "/venv", "__pycache__"}, Env: map[string]string{"PYTHONUNBUFFERED": "1", "VIRTUAL_ENV": venvDir}}
 	found.Plan = plan.Plan{
-		Path:      []string{venvDir + "/bin", ownDir + "/python/bin"},
-		Env:       map[string]string{"PIP_DISABLE_PIP_VERSION_CHECK": "1", "PIP_PROGRESS_BAR": "off"},
-		Installed: []string{venvFolder},
-		Steps:     []plan.Step{{Title: "Make an environment", When: plan.ToInstall, Command: "python3 -m venv " + venvFolder}},
+		Path:  []string{venvDir + "/bin", ownDir + "/python/bin"},
+		Env:   map[string]string{"PIP_DISABLE_PIP_VERSION_CHECK": "1", "PIP_PROGRESS_BAR": "off"},
+		Steps: []plan.Step{{Title: "Make an environment", Command: "python3 -m venv " + venvFolder}},
 	}
 	p, project := &found.Plan, readPyproject(f)
-	// These also install the project itself, so they run each time. With the last build's packages that is quick.
 	with := func(tool, arguments, lock, relock string) {
-		found.Summary, p.Inputs = "Python with "+tool, f.digest("pyproject.toml", "Pipfile", lock)
+		found.Summary = "Python with " + tool
 		p.Steps = append(p.Steps,
-			plan.Step{Title: "Get " + tool, When: plan.ToInstall, Command: fmt.Sprintf("python3 -m venv --clear %[1]s && %[1]s/bin/pip install -q %s", installerDir, tool)},
+			plan.Step{Title: "Get " + tool, Command: fmt.Sprintf("python3 -m venv --clear %[1]s && %[1]s/bin/pip install -q %s", installerDir, tool)},
 			plan.Step{Title: installTitle, Command: installerDir + "/bin/" + tool + " " + arguments, Advice: fmt.Sprintf("if %s is broken or out of date, run `%s` and commit it", lock, relock)})
 	}
 	switch hasRequirements := f.first("requirements.txt") != ""; {
@@ -87,11 +85,7 @@ func planPython(f *folder, given Given) App {
 		with("pipenv", "install --deploy", "Pipfile.lock", "pipenv lock")
 	case hasRequirements:
 		found.Summary = "Python with pip"
-		p.Steps = append(p.Steps, plan.Step{Title: installTitle, When: plan.ToInstall, Command: "pip install -r requirements.txt", Advice: "check requirements.txt"})
-		lists := f.glob("*requirements*.txt", "requirements/*", "constraints*.txt")
-		if !matches(`(?m)^\s*(-e|--editable|\.|.*file:|-[rc]\s*[^r\s])`, f.scan(lists...)) { // else it reads other files too
-			p.Inputs = f.digest(lists...)
-		}
+		p.Steps = append(p.Steps, plan.Step{Title: installTitle, Command: "pip install -r requirements.txt", Advice: "check requirements.txt"})
 	default:
 		found.Summary = "Python with pip"
 		if project.Project.Name != "" {

@@ -46,17 +46,16 @@ func planRuby(f *folder, _ Given) App {
 	found := App{Summary: "Ruby with Bundler", Exclude: []string{"/vendor/bundle", "/.bundle"}, Env: map[string]string{
 		"BUNDLE_PATH": appDir + "/" + gemsFolder, "BUNDLE_BIN": appDir + "/" + gemsFolder + "/bin", "BUNDLE_WITHOUT": "development:test", "RACK_ENV": "production", "APP_ENV": "production",
 	}}
-	install := plan.Step{Title: installTitle, When: plan.ToInstall, Command: "bundle install --jobs 4", Advice: "if Gemfile.lock is broken or out of date, run `bundle lock --add-platform x86_64-linux` and commit it"}
+	install := plan.Step{Title: installTitle, Command: "bundle install --jobs 4", Advice: "if Gemfile.lock is broken or out of date, run `bundle lock --add-platform x86_64-linux` and commit it"}
 	found.Plan = plan.Plan{
-		Path:      []string{ownDir + "/ruby/bin", found.Env["BUNDLE_BIN"]},
-		Env:       map[string]string{"BUNDLE_USER_CACHE": cache + "/bundler"},
-		Installed: []string{gemsFolder},
-		Steps:     []plan.Step{install},
+		Path:  []string{ownDir + "/ruby/bin", found.Env["BUNDLE_BIN"]},
+		Env:   map[string]string{"BUNDLE_USER_CACHE": cache + "/bundler"},
+		Steps: []plan.Step{install},
 	}
 	if f.first("Gemfile.lock") == "" {
 		found.Notices = []string{"There is no Gemfile.lock, so Bundler takes the newest versions that the Gemfile allows."}
-	} else if found.Env["BUNDLE_FROZEN"] = "true"; !matches(`(?m)^PATH$`, gems) {
-		found.Plan.Inputs = f.digest("Gemfile", "Gemfile.lock")
+	} else {
+		found.Env["BUNDLE_FROZEN"] = "true"
 	}
 	switch {
 	case has("rails|railties") && f.first("config/application.rb") != "":

@@ -1,12 +1,15 @@
-# A static site serves its file of variables, or the source of a server beside its pages.
+# A site published a server's source, variables or hidden files.
 
-Status: fixed. Rank B.
+Status: fixed. Rank A.
 
-**Found by** a tester, a model. After `deploy --env-file prod.env`, `/prod.env` answered with the secrets. By reading, `index.html` beside `contact.php` or a Node server with no packages was taken for a site,
-and a URL that ended in `#..`, or in the name of a link, deployed a folder of the client's.
+Found by a tester of builds, a model.
 
-**Cause.** Only names with a leading dot were hidden, only a few files marked a server, and the folder was joined to the clone's path unchecked.
+**How it showed.** A Node app with its server in `src` and a page at the top became a site. So did the file behind a linked `.env`, and a hidden file behind any link.
 
-**Fix.** A site's upload leaves out the file of variables and `*.env`. More files mark a server, and the refusal names the line that publishes the folder anyway. The folder must lie within the clone.
+**Cause.** Servers were looked for only at the top, and files were judged by the name that led to them.
 
-**Tests.** `TestBuilds/site`, `TestBuilds/node`, `TestProjectsAreToldApartHoweverTheyWereSaved`.
+**Fix.** All of a folder that would be published is searched for a server. Links are followed before a file is judged.
+
+**Cost.** Pages beside a development server now need `static` in `tidewell.toml`. Each request resolves its path once more.
+
+**Test.** `TestProjectsAreToldApartHoweverTheyWereSaved`, `TestFilesOfVariablesAreFoundBehindLinks`, `TestLinksShowNoHiddenFile`.

@@ -1,0 +1,52 @@
+package build
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tidewell/internal/store/confined"
+)
+
+// frontPage is one state of an index.html. No build can set the time of a change back.
+type frontPage struct {
+	folder  string
+	inode   uint64
+	changed syscall.Timespec
+}
+
+// frontPages lists, in order and each once, those in the folders, which may be patterns.
+func frontPages(root *os.Root, folders []string) (pages []frontPage) {
+	for _, folder := range folders {
+		literal := path.Join(folder, "index.html")
+		matches, _ := fs.Glob(confined.FS(root), literal) // a bad pattern may still be a name
+		for _, name := range append([]string{literal}, matches...) {
+			info, err := root.Stat(name)
+			if err != nil || !info.Mode().IsRegular() {
+				continue
+			}
+			if stat := info.Sys().(*syscall.Stat_t); !slices.ContainsFunc(pages, func(p frontPage) bool { return p.inode == stat.Ino }) {
+				pages = append(pages, frontPage{path.Dir(name), stat.Ino, stat.Ctim})
+			}
+		}
+	}
+	return pages
+}
+
+// openSite takes the first folder whose front page the build has written. A build that makes only assets must leave no choice.
+func (w *workspace) openSite(folders []string) (*os.Root, error) {
+	const advice = `name the site's folder with a line such as static = "dist" in tidewell.toml`
+	pages := frontPages(w.root, folders)
+	built := slices.IndexFunc(pages, func(p frontPage) bool { return !slices.Contains(w.uploaded, p) })
+	switch {
+	case len(pages) == 0:
+		return nil, fmt.Errorf("the build left no index.html in %s: %s", strings.Join(folders, " or "), advice)
+	case built < 0 && len(pages) > 1:
+		return nil, fmt.Errorf("both %q and %q have an index.html, and the build wrote neither: %s", pages[0].folder, pages[1].folder, advice)
+	}
+	return w.root.OpenRoot(pages[max(built, 0)].folder)
+}

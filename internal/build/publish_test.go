@@ -1,0 +1,30 @@
+package build
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// published returns the name of the folder that is chosen, or the refusal.
+func published(t *testing.T, source, build string) string {
+	const page = `page() { mkdir -p $1; touch $1/index.html; }; `
+	folders, w := []string{"dist/*/browser", "dist", "build"}, workspaceOf(t, page+source)
+	w.uploaded = frontPages(w.root, folders)
+	shellIn(t, w, page+build)
+	site, err := w.openSite(folders)
+	if err != nil {
+		return err.Error()
+	}
+	defer site.Close()
+	return filepath.Base(site.Name())
+}
+
+func TestTheSiteIsTheFolderThatWasBuilt(t *testing.T) {
+	require.Equal(t, "build", published(t, "page dist", "page build"))
+	require.Equal(t, "browser", published(t, "true", "page dist/shop/browser; mkfifo dist/pipe"))
+	require.Equal(t, "build", published(t, "page build", "touch build/a.js"))
+	require.Contains(t, published(t, "page dist; page build", "true"), "wrote neither")
+	require.Contains(t, published(t, "true", "mkfifo dist"), "left no index.html")
+}
