@@ -24,6 +24,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
+| Data and ownership | [mending-the-redis-file](design/mending-the-redis-file.md) | Redis's own repair can leave a transaction open, so the node takes unfinished ones out first. |
 | Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
@@ -243,10 +244,13 @@ A closed one needed no fix, or has none and is a stated limit.
 | [files-change-in-sleep](bugs/fixed/files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory. | fixed |
 | [backup-does-not-restore](bugs/fixed/backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | fixed |
 | [backup-follows-app-settings](bugs/fixed/backup-follows-app-settings.md) | A14 | A backup that was "saved" restored other characters, other generated values or an unfilled view | fixed |
+| [any-exit-gave-redis-file-up](bugs/fixed/any-exit-gave-redis-file-up.md) | A | `deploy --redis volatile` threw away a file that loads | fixed |
 | [app-founded-again](bugs/fixed/app-founded-again.md) | A | An app that had no quorum could be founded again, empty, under its own ID. | fixed |
 | [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
 | [archive-forgets-what-was-lost](bugs/fixed/archive-forgets-what-was-lost.md) | A | After `recover`, the archive forgot the apps, domains and tokens that were lost | fixed |
 | [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
+| [build-cache-passes-on](bugs/fixed/build-cache-passes-on.md) | A | A name's next owner got the last one's build. | fixed |
+| [build-leaves-its-folder](bugs/fixed/build-leaves-its-folder.md) | A | A build could overwrite or read any file of its node. | fixed |
 | [copied-database-gets-journal](bugs/fixed/copied-database-gets-journal.md) | A | A deploy put a developer's SQLite journal beside the live database. | fixed |
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
@@ -272,11 +276,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
 | [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
+| [rewrite-drops-pending-entries](bugs/fixed/rewrite-drops-pending-entries.md) | A | A rewrite of Redis's file dropped pending entries of streams | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
+| [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
+| [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
@@ -387,6 +394,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
+| [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
@@ -394,7 +402,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-files-look-changed](bugs/fixed/shared-files-look-changed.md) | B | A deploy makes a running app's files look changed, and locks on a runtime's files cross apps. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
-| [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | B | A static site serves its file of variables, or the source of a server beside its pages. | fixed |
+| [site-answers-depend-on-node](bugs/fixed/site-answers-depend-on-node.md) | B | A site's types and 404s depended on the state of its node. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
@@ -487,6 +495,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-not-taken-back](bugs/fixed/wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
+| [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
 | [cpu-clocks-run-back](bugs/fixed/cpu-clocks-run-back.md) | C | CPU clocks start from zero at each wake. | closed |

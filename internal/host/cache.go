@@ -3,12 +3,9 @@ package host
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"tidewell/internal/app"
-	"tidewell/internal/host/service"
-	"tidewell/internal/wait"
 )
 
 // cacheMode says whether the cache is durable. That changes only in a boot, while its callers are held.
@@ -23,8 +20,6 @@ type cacheMode struct {
 	// obstacle is why the cache would lose its keys by becoming durable. It stands until the next deploy or wake.
 	obstacle error
 }
-
-var errCacheFile = errors.New("its append-only file is kept; if the log names an unknown command, `move` the app to a node with a later Redis; `deploy --redis volatile` gives the file up")
 
 func (in *Instance) changeCache(change func(*cacheMode)) {
 	in.mu.Lock()
@@ -62,12 +57,6 @@ func (in *Instance) keepCacheVolatile(why error) bool {
 	in.log.Printf("%v", why)
 	in.changeCache(func(mode *cacheMode) { mode.obstacle = why })
 	return true
-}
-
-// emptyCacheVolume is only for the room: the log sees to it that no boot loads a stale file.
-func (in *Instance) emptyCacheVolume(ctx context.Context) {
-	remover := program{Service: service.RedisFileRemover(), source: string(app.Cache), volume: app.Cache}
-	_, _ = in.runGuest(ctx, remover, nil, nil, nil)
 }
 
 // bootFromKeys boots the cache from what its clean stop has left. It stays volatile if only that keeps them.
@@ -114,17 +103,6 @@ func (in *Instance) cacheToBoot() (_ program, err error) {
 		err = in.recordCache(false)
 	}
 	return in.cacheProgram(in.cacheDurability()), err
-}
-
-// bootCache is bootInTurn for a cache that has its volume.
-func (in *Instance) bootCache(ctx context.Context, p *process) error {
-	err := in.bootInTurn(ctx, p)
-	if loads, _ := in.cacheDurability(); err != nil && loads && wait.Closed(p.cell.Init.Done()) {
-		return fmt.Errorf("%w; %w", err, errCacheFile)
-	} else if err != nil {
-		return err
-	}
-	return p.settleCache(ctx)
 }
 
 // settleCache comes between the boot of a cache and its first caller.
@@ -179,22 +157,6 @@ func (in *Instance) fitCache(ctx context.Context) error {
 			}
 		}
 	}
-}
-
-// giveUpBrokenCache is the way out for a file that does not load. Only a release that asks for a volatile cache takes it.
-func (in *Instance) giveUpBrokenCache(ctx context.Context, next app.Release) error {
-	if next.Redis != app.RedisVolatile {
-		return nil
-	}
-	failure := in.Ensure(ctx, app.Cache)
-	if !errors.Is(failure, errCacheFile) {
-		return nil
-	}
-	in.log.Printf("%s starts empty, as the release asks for a volatile one and its file does not load", app.Cache)
-	in.changeCache(func(mode *cacheMode) { mode.forsaken = true })
-	defer in.changeCache(func(mode *cacheMode) { mode.forsaken = false })
-	_ = in.Ensure(ctx, app.Cache) // it may only join a boot that began before
-	return in.Ensure(ctx, app.Cache)
 }
 
 // prepareCache makes the cache durable before a candidate that needs it so can take a job. stopFirst ends the current version.

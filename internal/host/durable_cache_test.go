@@ -86,6 +86,7 @@ func TestADurableCacheKeepsEachValueThroughCrashesSleepsAndRewrites(t *testing.T
 			s.requireOrigins("", "", FromImage)
 		},
 		"rewrite": func() {
+			require.NoError(t, s.redis("CONFIG", "SET", "rdbcompression", "no").Err())
 			require.NoError(t, s.redis("SET", "large", strings.Repeat("x", 20<<20)).Err())
 			eventually(t, "the file is rewritten", func() bool { return strings.Contains(s.redis("INFO").String(), "aof_base_size:2097") })
 		},
@@ -170,15 +171,8 @@ func TestACacheWhoseKeysFindNoRoomStaysVolatile(t *testing.T) {
 func TestACacheIsNotRestartedAsAnEarlierRedis(t *testing.T) {
 	t.Parallel()
 	// To an earlier Redis, every saved file has a version that is too high.
-	const earlier = `#!/bin/sh
-case "$*" in *"--dir /data"*) file=/data/appendonly.aof ;; *) file=dump.rdb ;; esac
-[ ! -f $file ] || printf REDIS9999 1<>$file
-exec redis-server "$@"`
-	dir, err := os.MkdirTemp("/var/tmp", "earlier-redis") // sandboxes have a /tmp of their own
-	require.NoError(t, errors.Join(err, os.Chmod(dir, 0o755)))
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
-	program := filepath.Join(dir, "redis-server")
-	require.NoError(t, os.WriteFile(program, []byte(earlier), 0o755))
+	program := redisScript(t, `case "$*" in *"--dir /data"*) file=/data/appendonly.aof ;; *) file=dump.rdb ;; esac
+[ ! -f $file ] || printf REDIS9999 1<>$file`)
 	for name, rule := range map[string]string{"open": "nopass", "with a password": ">secret", "without functions": "-function"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -295,6 +289,9 @@ func TestAFileThatDoesNotLoadIsKeptUntilADeployGivesItUp(t *testing.T) {
 	require.NoError(t, err)
 	candidate.Promote()
 	s.requireValue("")
+	s.reopenAs(app.RedisVolatile)
+	s.requireValue("")
+	require.Len(t, s.files(".aside-*/*.incr.aof"), 1)
 }
 
 func TestAppsCannotChangeHowTheCachePersists(t *testing.T) {

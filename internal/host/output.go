@@ -90,10 +90,12 @@ func (o *outputPipe) deliver(text []byte) {
 }
 
 // stopEcho returns once the echo will not be written to again.
-func (o *outputPipe) stopEcho() {
+func (o *outputPipe) stopEcho() { o.setEcho(nil) }
+
+func (o *outputPipe) setEcho(echo io.Writer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.echo = nil
+	o.echo = echo
 }
 
 // close returns once everything is copied. The tenant's processes must be gone.

@@ -14,7 +14,7 @@ Persistence had been off on purpose, since a file can be older than what was ser
 | A local file, copied with the images | Lost with the node |
 | **A volume of its own** | Chosen. The log had a number for the part already, and the rule that a write needs a spent image. It needs format level 5 |
 
-An app without one never opens or mounts it. `appendfsync` is `always`: with `everysec` a crash would take back a second of values that clients had read. The file holds commands and no snapshot, as an earlier Redis on another replica cannot read a later one's.
+An app without one never opens or mounts it. `appendfsync` is `always`: with `everysec` a crash would take back a second of values that clients had read. At first the file held commands and no snapshot, as an earlier Redis on another replica cannot read a later one's. That [lost pending entries](../bugs/fixed/rewrite-drops-pending-entries.md), so a rewrite now makes a snapshot.
 
 ## When the file may be loaded
 

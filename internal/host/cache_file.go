@@ -1,0 +1,98 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/aof"
+	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
+)
+
+// ErrCacheFile says that Redis has refused what the file on its volume holds.
+var ErrCacheFile = errors.New("its append-only file is kept; if the log names an unknown command or format, `move` the app to a node with a later Redis; `deploy --redis volatile` gives the file up")
+
+// bootCache is bootInTurn for a cache that has its volume.
+func (in *Instance) bootCache(ctx context.Context, p *process) error {
+	loads, _ := in.cacheDurability()
+	if loads {
+		if err := in.mendCacheFile(ctx); err != nil {
+			return err
+		}
+	}
+	var words service.RedisLastWords
+	p.output.setEcho(&words)
+	defer p.output.stopEcho()
+	err := in.bootInTurn(ctx, p)
+	if err == nil {
+		return p.settleCache(ctx)
+	}
+	if loads && wait.Closed(p.cell.Init.Done()) {
+		if p.close(); words.RefuseFile() { // a close waits for the output
+			return fmt.Errorf("%w; %w", err, ErrCacheFile)
+		}
+	}
+	return err
+}
+
+func (in *Instance) mendCacheFile(ctx context.Context) error {
+	path, err := in.spec.Volume(ctx, app.Cache, in.uid)
+	if err != nil {
+		return fmt.Errorf("mount volume: %w", err)
+	}
+	dir, err := os.OpenRoot(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	defer in.unlimitCache()()
+	removed, err := aof.Mend(dir)
+	if removed > 0 {
+		in.log.Printf("%s boots without %d bytes of writes that a crash left unfinished", app.Cache, removed)
+	}
+	return err
+}
+
+func (in *Instance) unlimitCache() (limit func()) {
+	if in.spec.Unlimit == nil {
+		return func() {}
+	}
+	return in.spec.Unlimit(app.Cache)
+}
+
+func (in *Instance) tendCacheVolume(ctx context.Context, command service.Service) error {
+	status, err := in.runGuest(ctx, program{Service: command, source: string(app.Cache), volume: app.Cache}, nil, nil, nil)
+	if err == nil && status != 0 {
+		return fmt.Errorf("its command exited with status %d", status)
+	}
+	return err
+}
+
+// emptyCacheVolume is only for the room: the log sees to it that no boot loads a stale file.
+func (in *Instance) emptyCacheVolume(ctx context.Context) {
+	_ = in.tendCacheVolume(ctx, service.RedisFileRemover())
+}
+
+// giveUpBrokenCache is the way out for a file that Redis refuses. Only a release that asks for a volatile cache takes it.
+func (in *Instance) giveUpBrokenCache(ctx context.Context, next app.Release) error {
+	if next.Redis != app.RedisVolatile || !errors.Is(in.Ensure(ctx, app.Cache), ErrCacheFile) {
+		return nil
+	}
+	g, err := in.addGuest(ctx)
+	if err != nil {
+		return err
+	}
+	defer g.leave()
+	defer in.unlimitCache()()
+	if err := in.tendCacheVolume(g.ctx, service.RedisFileKeeper()); err != nil {
+		return fmt.Errorf("keep the file of %s aside: %w", app.Cache, err)
+	}
+	in.log.Printf("%s starts empty, as the release asks for a volatile one and its file does not load; the file is kept aside", app.Cache)
+	in.changeCache(func(mode *cacheMode) { mode.forsaken = true })
+	defer in.changeCache(func(mode *cacheMode) { mode.forsaken = false })
+	_ = in.Ensure(ctx, app.Cache) // it may only join a boot that began before
+	return in.Ensure(ctx, app.Cache)
+}
