@@ -189,7 +189,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [cramped-learner-spins](bugs/open/cramped-learner-spins.md) | C | A new replica that lacks room is tried every second for ever. | open |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
-| [cut-destroy-keeps-name](bugs/open/cut-destroy-keeps-name.md) | C | If a fault cuts `destroy` short, repeating the verb can fail each time, and only `destroy --lost` frees the name. | open |
 | [damage-looks-like-wrong-key](bugs/open/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore. | open |
 | [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |
@@ -249,6 +248,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
 | [archive-forgets-what-was-lost](bugs/fixed/archive-forgets-what-was-lost.md) | A | After `recover`, the archive forgot the apps, domains and tokens that were lost | fixed |
 | [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
+| [backup-across-rewind](bugs/fixed/backup-across-rewind.md) | A | A backup beside a rewind succeeded, and lacked files | fixed |
 | [build-cache-passes-on](bugs/fixed/build-cache-passes-on.md) | A | A name's next owner got the last one's build. | fixed |
 | [build-leaves-its-folder](bugs/fixed/build-leaves-its-folder.md) | A | A build could overwrite or read any file of its node. | fixed |
 | [copied-database-gets-journal](bugs/fixed/copied-database-gets-journal.md) | A | A deploy put a developer's SQLite journal beside the live database. | fixed |
@@ -256,6 +256,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
+| [failed-rewind-comes-later](bugs/fixed/failed-rewind-comes-later.md) | A | A rewind that had failed happened seconds later | fixed |
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
 | [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
 | [half-upgrade-splits-home](bugs/fixed/half-upgrade-splits-home.md) | A | In a half-finished upgrade an app had two homes, and lost what it wrote in one. | fixed |
@@ -285,6 +286,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
+| [undecided-verb-repeated](bugs/fixed/undecided-verb-repeated.md) | A | A rewind whose outcome was unknown could be run twice | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
 | [workers-off-drops-jobs](bugs/fixed/workers-off-drops-jobs.md) | A | With its workers turned off, an app lost its waiting jobs in a crash | fixed |
@@ -500,6 +502,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
 | [cpu-clocks-run-back](bugs/fixed/cpu-clocks-run-back.md) | C | CPU clocks start from zero at each wake. | closed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
+| [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [dashboard-moves-selection](bugs/fixed/dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | fixed |

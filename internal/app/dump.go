@@ -12,7 +12,7 @@ const maxRoleSettingsBytes, maxSearchPathsBytes = 16 << 10, 256 << 10
 
 // Dump is what a node says about a dump of an app's database, beside its bytes.
 type Dump struct {
-	// Cluster names the database. A restore makes another, and so does a new app of the same name.
+	// Cluster names the database. A restore or a rewind makes another, and so does a new app of the same name.
 	Cluster string `cbor:"1,keyasint,omitempty"`
 	// RoleSettings are those of ALTER ROLE, which pg_dump leaves out.
 	RoleSettings map[string]string `cbor:"2,keyasint,omitempty"`

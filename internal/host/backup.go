@@ -21,7 +21,7 @@ import (
 // dumpAttempts is how often a dump may find that its snapshot is from before a migration.
 const dumpAttempts = 10
 
-// ErrReplaced means that the two halves of a backup would be from different sides of a restore.
+// ErrReplaced means that the two halves of a backup would be from different sides of a restore or a rewind.
 var ErrReplaced = errors.New("the app's data was replaced during the backup, so run it again")
 
 // ErrMigrated means that what was written of a dump is of no one moment. Another dump may well succeed.

@@ -18,7 +18,7 @@ Steal was under 1% in the mean. In the second there was none, and the processors
 
 Under faults the slowest refusal took 4.85 s, and the p99 of 344 wakes between them was 155 ms. One took 4.4 s, and was not traced. The builds that lack a guard were caught, and the earlier releases' tests passed. No run had a durable cache.
 
-- **One bug broke `orders` in both runs:** [a `destroy` was cut short](../bugs/open/cut-destroy-keeps-name.md), and every later one failed. Each run then ended, as it waited in vain for that app's repair. All stacks were audited.
+- **One bug broke `orders` in both runs:** [a `destroy` was cut short](../bugs/fixed/cut-destroy-keeps-name.md), and every later one failed. Each run then ended, as it waited in vain for that app's repair. All stacks were audited.
 - **A disk that was full for 14 s cost the rewound app all its points,** as [the manual says](../../docs/history.md#which-points-there-are). The driver does not expect that, and tried the same rewind 8,894 times, each of which changed nothing.
   So it made no more marks or forks, and its record grew to 1.3 GB. The last row makes up for that. The driver should give up a point that has gone.
 
@@ -67,7 +67,7 @@ The faults were of [every kind](../design/checker.md#the-faults-of-a-local-run).
 | Seven wakes of 0.6 to 2.3 s | All beside the other tests, while tasks waited for a processor 55 to 68% of the time. In five, opening the app's volume took 0.7 to 1.5 s | [wake-target-missed](../bugs/open/wake-target-missed.md) |
 | Four wakes of 0.8 to 1.4 s, with heaps of 200 MB | All were held in a drain, two on a calm machine. The app's restore took at most 0.12 s | The same |
 | Eight refusals after 2.25 s, in two bursts | A starved entry halves its hold. Seven met a deploy that took 5.1 s, and one a restart | [starved-hand-over-refuses](../bugs/open/starved-hand-over-refuses.md) |
-| A fork could not be destroyed. The checker does not judge that | A crash between deleting its data and freeing its name | **New:** [cut-destroy-keeps-name](../bugs/open/cut-destroy-keeps-name.md) |
+| A fork could not be destroyed. The checker does not judge that | A crash between deleting its data and freeing its name | **New:** [cut-destroy-keeps-name](../bugs/fixed/cut-destroy-keeps-name.md) |
 
 ## Planted faults
 

@@ -5,7 +5,6 @@ var bugs = []bug{
 	{"backups/endless_grants.py", "grant-fails-backup.md", slow},
 	{"backups/killed_upload_stays.py", "killed-upload-leaves-litter.md", slow},
 	{"backups/neighbour_fails_backups.py", "crowded-node-fails-backups.md", slow},
-	{"cluster/cut_destroy_keeps_name.py", "cut-destroy-keeps-name.md", slow},
 	{"cluster/earlier_redis_stays_down.py", "earlier-redis-cannot-replay.md", slow},
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", slow},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},

@@ -100,7 +100,7 @@ func New(opts Options) *API {
 	a.Handle("DELETE /v1/apps/{name}/domains/{host}", a.removeDomain)
 
 	a.handleAtHome("GET /v1/apps/{name}", nil, a.status)
-	a.handleAtHome("DELETE /v1/apps/{name}", nil, a.destroy)
+	a.handleAtHome("DELETE /v1/apps/{name}", a.noteIfDeleted, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
@@ -119,6 +119,7 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
+	peer.Handle(a.peers, fateCall, a.serveFate)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)

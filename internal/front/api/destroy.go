@@ -5,15 +5,50 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/verb"
 )
 
+const fateCall = "api.fate"
+
+// fate is what one node knows of a stack. With neither field set, that is nothing.
+type fate struct{ Held, Destroyed bool }
+
+func (a *API) serveFate(_ context.Context, _ peer.ID, id app.ID) (fate, error) {
+	group := directory.GroupID(id)
+	return fate{Held: a.Cluster.Groups.Holds(group), Destroyed: a.Cluster.Groups.IsDestroyed(group)}, nil
+}
+
+// noteIfDeleted keeps a destroy on this node if an earlier one was cut short, and has left no home to take it to.
+func (a *API) noteIfDeleted(call *stackCall) (err error) {
+	if call.named, err = a.namedApp(call.Request); err != nil {
+		return err
+	}
+	entry := call.named.App
+	var destroyed atomic.Bool
+	peer.FirstToAgree(call.Context(), entry.Replicas, summariesTimeout, func(ctx context.Context, node peer.ID) bool {
+		known, _ := peer.Call[fate](ctx, a.peers, node, fateCall, entry.ID) // silence proves nothing
+		if known.Destroyed {
+			destroyed.Store(true)
+		}
+		return known.Held || known.Destroyed
+	})
+	if destroyed.Load() && a.checkLost(call.Context(), entry, callerOf(call.Request)) == nil {
+		call.deleted, call.home = true, a.peers.Self()
+	}
+	return nil
+}
+
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
+	if call.deleted {
+		return Answer(w, struct{}{}, a.abandonApp(call.Context(), call.id))
+	}
 	return Answer(w, struct{}{}, a.destroyApp(call.Context(), call.id))
 }
 
@@ -23,6 +58,7 @@ func (a *API) destroyApp(ctx context.Context, id app.ID) error {
 	if err := verb.Destroy(ctx, a.Stacks, id); err != nil {
 		return err
 	}
+	failpoint.Hit("destroy.deleted")
 	ctx, cancel := outlastingClient(ctx)
 	defer cancel()
 	if err := a.giveUpNames(ctx, id); err != nil {
@@ -40,12 +76,16 @@ func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
 	if err := a.checkLost(r.Context(), home.App, callerOf(r)); err != nil {
 		return err
 	}
-	ctx, cancel := outlastingClient(r.Context())
+	return Answer(w, struct{}{}, a.abandonApp(r.Context(), home.ID))
+}
+
+func (a *API) abandonApp(ctx context.Context, id app.ID) error {
+	ctx, cancel := outlastingClient(ctx)
 	defer cancel()
-	if err := a.Cluster.Directory.Abandon(home.ID); err != nil {
-		return fmt.Errorf("give up %s: %w", home.ID.Name(), err)
+	if err := a.Cluster.Directory.Abandon(id); err != nil {
+		return fmt.Errorf("give up %s: %w", id.Name(), err)
 	}
-	return Answer(w, struct{}{}, a.giveUpNames(ctx, home.ID))
+	return a.giveUpNames(ctx, id)
 }
 
 // mayReturn takes no silence for a loss. A silent node counts as lost once it is listed as down, and for a

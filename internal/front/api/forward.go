@@ -49,6 +49,8 @@ type stackCall struct {
 	limited, unproven bool
 	// creates says that the call makes the app if there is none, and created that it has.
 	creates, created bool
+	// deleted says that an earlier destroy has left only the name.
+	deleted bool
 	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
 	named *route.Home
 	home  peer.ID

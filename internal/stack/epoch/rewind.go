@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ var (
 type Rewind struct {
 	To      uint64
 	Release app.Release // the next
+	// Wanted calls the rewind off if it ends before the seal.
+	Wanted context.Context
 }
 
 // PlanRewind makes every sleep a rewind, until withdraw succeeds. That fails while a Save has taken it up.
@@ -70,6 +73,9 @@ func (e *Epoch) takeRewind() *Rewind {
 
 // saveForRewind keeps the present as a point. The parts stay frozen, so none ever reads the volumes of the past.
 func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewind) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(plan.Wanted, cancel)()
 	if instance != nil {
 		if err := e.freeze(ctx, instance); err != nil {
 			return err
@@ -87,7 +93,7 @@ func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewin
 	}
 	failpoint.Hit("rewind.marked")
 	_, err = e.State().History.Find(app.Moment{ID: plan.To})
-	return err
+	return cmp.Or(err, context.Cause(plan.Wanted))
 }
 
 func (r Rewind) record(used []app.Part, now time.Time) ledger.Record {

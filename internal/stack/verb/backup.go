@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
 )
 
@@ -20,7 +22,29 @@ func DumpDatabase(ctx context.Context, v stack.Visit, dump, notes io.Writer) (ap
 	if err != nil {
 		return app.Dump{}, err
 	}
-	return instance.DumpDatabase(ctx, v.Gated(ctx, dump), v.Gated(ctx, notes))
+	rewind, err := lastRewind(v)
+	if err != nil {
+		return app.Dump{}, err
+	}
+	about, err := instance.DumpDatabase(ctx, v.Gated(ctx, dump), v.Gated(ctx, notes))
+	about.Cluster += rewind
+	return about, err
+}
+
+// lastRewind returns the suffix that tells a cluster's histories apart, since a rewind keeps its name.
+func lastRewind(v stack.Visit) (string, error) {
+	var index uint64
+	for _, part := range ledger.PointParts {
+		store, err := v.Volume(part)
+		if err != nil {
+			return "", stack.Unavailable(err)
+		}
+		index = max(index, store.Rewound())
+	}
+	if index == 0 {
+		return "", nil
+	}
+	return fmt.Sprint("@", index), nil
 }
 
 // ArchiveData writes /data as of one instant, as a tar archive. If a cluster is named, it must still be the app's.
@@ -28,6 +52,14 @@ func ArchiveData(ctx context.Context, v stack.Visit, cluster string, archive io.
 	instance, _, err := v.Instance(ctx)
 	if err != nil {
 		return err
+	}
+	rewind, err := lastRewind(v)
+	if err != nil {
+		return err
+	}
+	cluster, sameHistory := strings.CutSuffix(cluster, rewind)
+	if cluster != "" && !sameHistory {
+		return host.ErrReplaced
 	}
 	snapshot, err := snapshotData(ctx, v, instance, cluster)
 	if errors.Is(err, host.ErrReplaced) {

@@ -188,8 +188,11 @@ func learnFate(ctx context.Context, v stack.Visit, release app.Release, cause er
 	case final:
 		return stack.Unavailable(fmt.Errorf("record the release: %w", cause))
 	}
-	return fmt.Errorf("%w: %w", cause, errUndecided)
+	return undecided(cause)
 }
+
+// undecided hides the kind of its cause, for some of which a call is repeated on another node.
+func undecided(cause error) error { return fmt.Errorf("%s: %w", cause.Error(), errUndecided) }
 
 func hasRelease(state ledger.State, release app.Release) bool {
 	return slices.ContainsFunc(state.Releases, func(r app.Release) bool {

@@ -3,6 +3,7 @@ package verb
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,11 @@ import (
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
 )
+
+// rewindPatience is longer than all of an eviction's graces.
+const rewindPatience = time.Minute
+
+var errNotAtRest = errors.New("it did not come to rest within a minute")
 
 // Rewound is the result of a rewind.
 type Rewound struct {
@@ -28,15 +34,20 @@ func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to uint64, edit fu
 	if err != nil {
 		return Rewound{}, err
 	}
+	ctx, callOff := context.WithCancelCause(ctx)
+	defer callOff(nil)
 	next, withdraw, err := planRewind(ctx, v, to, edit)
 	if err != nil {
 		v.LeaveAsFound(ctx)
 		return Rewound{}, err
 	}
 	v.Leave()
-	// Not with ctx: a save that has begun goes on, and the caller must learn of it.
-	for err == nil || v.Err() == nil && !withdraw() {
-		if err = v.Sleep(context.WithoutCancel(ctx), stack.Order{Evict: true}); v.Err() != nil {
+	defer time.AfterFunc(rewindPatience, func() { callOff(stack.Unavailable(errNotAtRest)) }).Stop()
+	for waiting := ctx; err == nil || v.Err() == nil && !withdraw(); {
+		if err != nil { // a save has begun, and the caller must learn how it ends
+			waiting = context.WithoutCancel(ctx)
+		}
+		if err = v.Sleep(waiting, stack.Order{Evict: true}); v.Err() != nil {
 			break
 		}
 	}
@@ -44,7 +55,7 @@ func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to uint64, edit fu
 	switch {
 	case hasRelease(state, next):
 	case withdraw():
-		return Rewound{}, fmt.Errorf("the app was not rewound: %w", cmp.Or(err, stack.Unavailable(v.Err())))
+		return Rewound{}, fmt.Errorf("the app was not rewound: %w", cmp.Or(context.Cause(ctx), err, stack.Unavailable(v.Err())))
 	default:
 		if err := learnFate(ctx, v, next, v.Err()); err != nil {
 			return Rewound{}, err
@@ -71,7 +82,7 @@ func planRewind(ctx context.Context, v stack.Visit, to uint64, edit func(app.Rel
 		return next, nil, cmp.Or(err, ctx.Err())
 	}
 	next.Version, next.Created = current.Version+1, time.Now().UTC()
-	withdraw, err = v.PlanRewind(epoch.Rewind{To: to, Release: next})
+	withdraw, err = v.PlanRewind(epoch.Rewind{To: to, Release: next, Wanted: ctx})
 	return next, withdraw, err
 }
 
@@ -85,7 +96,9 @@ func undoOf(points []ledger.Point, version int) uint64 {
 }
 
 // Boot starts the app after a rewind or a fork, so that its workers run and its user learns how that went.
+// It goes on if the user leaves: nothing else would start the workers.
 func Boot(ctx context.Context, m *stack.Manager, id app.ID, purpose stack.Purpose) error {
+	ctx = context.WithoutCancel(ctx)
 	_, err := withInstance(ctx, m, id, purpose, func(instance stack.Instance) error { return instance.Ensure(ctx, app.Web) })
 	return err
 }

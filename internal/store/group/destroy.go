@@ -24,6 +24,17 @@ func (h *Host) Discard(id ID) error {
 	return annotate("discard group "+string(id), s.awaitJob(func() error { return s.destroy(nil) }))
 }
 
+// IsDestroyed reports whether this node has the marker of a group's destruction.
+func (h *Host) IsDestroyed(id ID) bool {
+	s := h.find(id)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.destroyed
+}
+
 // readEnding returns nil for a marker that is empty or damaged.
 func (h *Host) readEnding(name string) (*wire.Status, error) {
 	var ending *wire.Status

@@ -112,6 +112,13 @@ func (s *Store) Rewind(index, to uint64) error {
 	})
 }
 
+// Rewound returns the index of the last Rewind, or 0.
+func (s *Store) Rewound() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state.Rewound
+}
+
 // revive leaves LastInode, so that no number is used twice.
 func (st *state) revive(index uint64) error {
 	p, err := st.history.find(index)

@@ -1,6 +1,6 @@
-# If a fault cuts `destroy` short, repeating the verb can fail each time, and only `destroy --lost` frees the name.
+# After a fault had cut `destroy` short, every repeat failed
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, in the record of [the last check](../../runs/last-check.md). It showed in three of four runs with faults. The checker reports it under `orders`, but not for a fork. `193cba1` has it too.
 
@@ -12,6 +12,8 @@ Two plain apps followed: one in a partition of the directory, and one whose home
 **Cause.** `destroyApp` deletes the data and then frees the name, so that a failure can be repeated. But the verb is forwarded to the stack's home, and there is none any more.
 A node that lives through the failure names `--lost` in its error. One that crashes cannot, and the later error advises what does not help.
 
-**A likely fix,** not tried: finish as `--lost` does when most replicas answer that they have destroyed the stack. Their markers say so.
+**Fix.** The called node first asks the replicas. If one has the marker of a destruction, and the checks of `--lost` pass, it frees the name itself.
 
-**Test.** `cluster/cut_destroy_keeps_name.py` in `test/known`, expected to fail. It showed the bug at its first try, on both builds. With `--lost`, ten names of ten were freed and deployed again.
+**Cost.** One more round trip in each `destroy`.
+
+**Test.** `TestADestroyThatWasCutShortIsFinishedByTheNext`.
