@@ -30,7 +30,7 @@ func frontPages(root *os.Root, folders []string) (pages []frontPage) {
 				continue
 			}
 			if stat := info.Sys().(*syscall.Stat_t); !slices.ContainsFunc(pages, func(p frontPage) bool { return p.inode == stat.Ino }) {
-				pages = append(pages, frontPage{path.Dir(name), stat.Ino, stat.Ctim})
+				pages = append(pages, frontPage{path.Dir(name), stat.Ino, stat.Mtim})
 			}
 		}
 	}
