@@ -12,7 +12,7 @@ import (
 	"tidewell/internal/store/confined"
 )
 
-// frontPage is one state of an index.html. No build can set the time of a change back.
+// frontPage is one state of an index.html. Its status time would not do: handing the folder to a build moves that.
 type frontPage struct {
 	folder  string
 	inode   uint64

@@ -10,3 +10,10 @@ Topic: Testing. Three testers, all models, showed one new loss and sixteen known
 
 **Leads, by reading.** `hasRelease` may take one of two releases that differ only in variables for the other. A fork that fails after its record cannot be repeated. `markBefore` drops most errors.
 A crash between a candidate's write in a persisted folder and the undoing leaves the folder with its files. After `--no-start`, a long command fails the boot of a release that changes such a folder.
+
+**Changed tests, as a second model read them.** Those of the open bugs, the archive's faults and the visitors' address are as strict. These are weaker, and need mending:
+
+- `TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease` allows 40 releases for 30, and wants 2 automatic points for 10.
+- The stand-ins for two scripts on short disks and old releases use no real disk.
+- The test of an app that came and went no longer shows that a whole restore leaves it out.
+- `TestNoFileChangesWhileAnotherProgramHasTheVolume` holds no file open.
