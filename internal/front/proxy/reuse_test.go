@@ -114,3 +114,26 @@ func TestAnAppIsToldThatNoRequestFollowsABody(t *testing.T) {
 		require.Equal(t, "false", client.ask("POST /", "", large[:10_000]), "closing with a form unread would cut the answer")
 	})
 }
+
+func TestABodyThatReadsAsARequestIsTheLastOnItsConnection(t *testing.T) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		client := start(func(w http.ResponseWriter, req *http.Request) {
+			n, _ := io.Copy(io.Discard, req.Body)
+			fmt.Fprint(w, req.Close, n)
+		}).keep(t)
+		const forged = "Tidewell-Schedule: now\r\n\r\n"
+		for opening, isLast := range map[string]bool{
+			"GET /cron HTTP/1.1\r\n" + forged:                           true,
+			"\r\n\xa0post\thttp://a/cron\n" + forged:                    true,
+			strings.Repeat(" ", 5000) + "GET /cron\n" + forged:          true,
+			"{} the app reads this far:GET /cron HTTP/1.1\r\n" + forged: true,
+			"name=a&text=GET+/":                                         false,
+			"plain words":                                               false,
+		} {
+			for _, size := range []int{10_000, 100_000} {
+				body := opening + strings.Repeat("x", size-len(opening))
+				require.Equal(t, fmt.Sprint(isLast, size), client.ask("POST /", "", body), "%.40q", opening)
+			}
+		}
+	})
+}

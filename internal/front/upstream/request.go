@@ -49,10 +49,18 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 	resp.keepOpen = context.AfterFunc(ctx, func() { resp.giveUp(context.Cause(ctx)) })
 
 	head := bytes.NewBuffer(make([]byte, 0, usualHeaderBytes))
-	writeHeader(head, req, !c.pool.toNode)
+	writeFields(head, req)
 	held, isHeld := req.Body.(HeldBody)
-	if isHeld {
-		_, _ = held.WriteTo(head)
+	toApp := !c.pool.toNode
+	switch {
+	case isHeld:
+		body, _ := io.ReadAll(held)
+		head.WriteString(headEnd(toApp && asksToClose(req, head.Len(), body)))
+		head.Write(body)
+	case toApp && req.ContentLength > 0 && req.Header["Expect"] == nil:
+		resp.headIsOpen = true
+	default: // chunks begin with their size, which is no request
+		head.WriteString(headEnd(false))
 	}
 	// A server may answer and close before it has read the body, so read on regardless.
 	if _, err := c.socket.Write(head.Bytes()); err == nil && !isHeld && req.ContentLength != 0 {
@@ -90,15 +98,20 @@ func (r *Response) WithholdsBody() bool { return r.withheld != nil }
 // stream sends the body while the response is read, as either may wait for the other.
 func (r *Response) stream(req *http.Request) {
 	defer close(r.sent)
-	err := writeBody(bufio.NewWriter(r.conn.socket), req)
+	var body io.Reader = req.Body
+	if r.headIsOpen {
+		socket := r.conn.socket
+		body = judgeOpening(body, func(isRequest bool) { _, _ = io.WriteString(socket, headEnd(isRequest)) })
+	}
+	err := writeBody(bufio.NewWriter(r.conn.socket), req, body)
 	r.bodySent.Store(err == nil)
 	if errors.Is(err, errBodyCut) {
 		r.hangUp() // or the server would wait for the rest
 	}
 }
 
-// writeHeader trusts the request's fields, which net/http's server has validated.
-func writeHeader(w *bytes.Buffer, req *http.Request, toApp bool) {
+// writeFields writes a head but for its end. It trusts the request's fields, which net/http's server has validated.
+func writeFields(w *bytes.Buffer, req *http.Request) {
 	target := req.RequestURI
 	if !strings.HasPrefix(target, "/") {
 		target = req.URL.RequestURI()
@@ -120,11 +133,13 @@ func writeHeader(w *bytes.Buffer, req *http.Request, toApp bool) {
 	case req.ContentLength > 0 || req.Method != http.MethodGet && req.Method != http.MethodHead:
 		writeStrings(w, "Content-Length: ", strconv.FormatInt(req.ContentLength, 10), "\r\n")
 	}
-	if end := "Connection: close\r\n\r\n"; toApp && asksToClose(req, w.Len()+len(end)) {
-		writeStrings(w, end)
-	} else {
-		writeStrings(w, "\r\n")
+}
+
+func headEnd(isLast bool) string {
+	if isLast {
+		return "Connection: close\r\n\r\n"
 	}
+	return "\r\n"
 }
 
 func writeStrings(w io.StringWriter, parts ...string) {
@@ -135,7 +150,7 @@ func writeStrings(w io.StringWriter, parts ...string) {
 
 var errBodyCut = errors.New("request body cut short")
 
-func writeBody(w *bufio.Writer, req *http.Request) error {
+func writeBody(w *bufio.Writer, req *http.Request, from io.Reader) error {
 	var body io.Writer = w
 	if req.ContentLength < 0 {
 		body = httputil.NewChunkedWriter(w)
@@ -143,7 +158,7 @@ func writeBody(w *bufio.Writer, req *http.Request) error {
 	buffer := smallBuffers.Get().(*[smallReadBytes]byte)
 	defer smallBuffers.Put(buffer)
 	for {
-		n, err := req.Body.Read(buffer[:])
+		n, err := from.Read(buffer[:])
 		_, _ = body.Write(buffer[:n])
 		if err == io.EOF {
 			break

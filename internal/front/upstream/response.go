@@ -39,6 +39,8 @@ type Response struct {
 	drained  atomic.Bool // the response has been read to its end
 	reusable bool
 	withheld *http.Request // whose body is yet to be asked for
+	// headIsOpen says that the end of the request's head waits for the first bytes of its body.
+	headIsOpen bool
 }
 
 func (r *Response) readHeader(req *http.Request) (err error) {

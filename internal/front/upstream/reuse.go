@@ -18,12 +18,15 @@ func isPlainGet(req *http.Request) bool {
 	return req.Method == http.MethodGet && req.ContentLength == 0
 }
 
+// firstReadBytes is how much a server takes in at once.
+const firstReadBytes = 4 << 10
+
 // asksToClose reports whether an app is told that no request follows, so that it cannot take an unread body for one.
-// Only a body that is read with the head qualifies: a server that is told so closes once it has answered, and if
-// bytes are still unread its kernel drops the rest of the answer.
-func asksToClose(req *http.Request, headBytes int) bool {
-	const firstReadBytes, maxUploadBytes = 4 << 10, 1 << 10
-	_, held := req.Body.(HeldBody)
-	isUpload := req.ContentLength > maxUploadBytes && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
-	return held && req.ContentLength > 0 && int64(headBytes)+req.ContentLength <= firstReadBytes && !isUpload && req.Header["Upgrade"] == nil
+// A server that is told so closes once it has answered, and if bytes are still unread its kernel drops the rest of
+// the answer. So a body qualifies only if it is read with the head, or could pass for a request.
+func asksToClose(req *http.Request, fieldBytes int, body []byte) bool {
+	const maxUploadBytes = 1 << 10
+	isUpload := len(body) > maxUploadBytes && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
+	isReadWithHead := len(body) > 0 && fieldBytes+len(headEnd(true))+len(body) <= firstReadBytes
+	return isReadWithHead && !isUpload && req.Header["Upgrade"] == nil || readsAsRequest(body)
 }
