@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"tidewell/internal/app"
@@ -152,8 +153,13 @@ func (in *Instance) fitCache(ctx context.Context) error {
 		default:
 			if err := proc.checkRestartKeepsKeys(ctx); err != nil {
 				in.keepCacheVolatile(err)
-			} else {
-				proc.stop("it was restarted to become durable")
+				continue
+			}
+			proc.restart("it was restarted to become durable")
+			if err := in.wait(ctx, proc.gone); err != nil {
+				return err
+			} else if proc.lostData { // no deploy may pass over that
+				in.keepCacheVolatile(errors.New("it did not save its keys when it was stopped, and they are lost"))
 			}
 		}
 	}

@@ -27,20 +27,25 @@ func (p *process) prepareFarewell() (f farewell) {
 	return f
 }
 
-// finished returns the draft if the program has given it its final name.
-func (f farewell) finished(name string) (*os.File, error) {
-	if f.err != nil {
+// takeFarewell hands over the draft of a program that has ended, if that has given it its final name.
+func (p *process) takeFarewell() (file *os.File, _ error) {
+	f := &p.farewell
+	defer f.close()
+	if p.cell.Init.ExitCode() != 0 {
+		return nil, errors.New(p.fate())
+	} else if f.err != nil {
 		return nil, f.err
 	}
-	final, err := f.scratch.Lstat(name)
+	final, err := f.scratch.Lstat(p.DataFile)
 	draft, draftErr := f.draft.Stat()
 	if err != nil || draftErr != nil || !os.SameFile(final, draft) {
 		return nil, errors.New("it left without saving")
 	}
-	return f.draft, nil
+	file, f.draft = f.draft, nil
+	return file, nil
 }
 
-func (f farewell) close() {
+func (f *farewell) close() {
 	_ = f.draft.Close()
 	if f.scratch != nil {
 		_ = f.scratch.Close()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync"
 
@@ -66,6 +67,8 @@ type part struct {
 	last    *process // the latest to run
 	status  PartStatus
 	backOff backOff
+	// heldKeys, unless nil, is what a restart has left for the next start, which takes it over.
+	heldKeys *os.File
 	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
 	predecessor <-chan struct{}
 }
@@ -232,6 +235,7 @@ func (in *Instance) Kill() {
 		if network, err := in.network(); err == nil {
 			network.close()
 		}
+		_ = in.parts[app.Cache].heldKeys.Close()
 		in.log.Close()
 		in.releaseUID()
 		in.host.instances.CompareAndDelete(in.spec.ID, in)

@@ -74,6 +74,8 @@ type process struct {
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time
 	farewell    farewell               // made by a clean stop, if there is a DataFile
+	restarts    atomic.Bool            // see restart
+	lostData    bool                   // its stop left nothing to boot from; set before gone is closed
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
 	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer

@@ -180,6 +180,9 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 	defer cancel()
 	in.sleepMu.Lock()
 	defer in.sleepMu.Unlock()
+	if err := in.storeHeldKeys(ctx); err != nil {
+		return Sealed{}, err
+	}
 	if err := in.stopForRenewal(ctx); err != nil {
 		return Sealed{}, err
 	}

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
-	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/pace"
@@ -31,6 +31,8 @@ type start struct {
 	sealed SealedPart
 	note   string // why it boots
 	trace  trace
+
+	heldKeys *os.File // see part
 
 	cancel context.CancelCauseFunc
 	done   chan struct{}
@@ -86,11 +88,13 @@ func (in *Instance) begin(name app.Part, p *part) {
 	ctx, cancel := context.WithCancelCause(in.ctx)
 	s := &start{in: in, name: name, sealed: p.sealed, note: p.sealed.Note, cancel: cancel, done: make(chan struct{})}
 	ahead := p.ahead
+	s.heldKeys, p.heldKeys = p.heldKeys, nil
 	p.start, p.ahead, p.last = s, nil, nil
 	p.status = PartStatus{Note: s.note, Failure: p.status.Failure, Asked: time.Now()}
 	in.spawn(func() {
 		defer close(s.done)
 		defer cancel(nil)
+		defer s.heldKeys.Close()
 		proc, err := s.run(ctx, ahead)
 		if err != nil && ctx.Err() != nil {
 			s.err = context.Cause(ctx)
@@ -163,7 +167,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	if err := spent(); err != nil {
 		return nil, err
 	}
-	if s.sealed.DataOnly {
+	if s.hasKeys() {
 		return s.bootFromKeys(ctx)
 	}
 	return s.boot(ctx)
@@ -260,10 +264,10 @@ func (s *start) bootOnce(ctx context.Context) (*process, error) {
 		return nil, err
 	}
 	proc.startWorkers()
-	if s.name == app.DB || s.sealed.DataOnly || proc.volume == app.Cache { // the time allowed for a recovery does not grow with a low quota
+	if s.name == app.DB || s.hasKeys() || proc.volume == app.Cache { // the time allowed for a recovery does not grow with a low quota
 		defer proc.net.box.LiftCPULimit()()
 	}
-	if s.sealed.DataOnly {
+	if s.hasKeys() {
 		if err := s.loadData(ctx, proc); err != nil {
 			proc.close()
 			return nil, err
@@ -295,7 +299,7 @@ func (s *start) bootBehindHold(ctx context.Context, proc *process) error {
 	if err := boot(ctx, proc); err != nil {
 		return err
 	}
-	if s.sealed.DataOnly {
+	if s.hasKeys() {
 		proc.removeDataFile() // or it would be saved in the next image
 	}
 	proc.shareListener(s.name)
@@ -331,13 +335,12 @@ func (s *start) loadData(ctx context.Context, proc *process) error {
 			return err
 		}
 		uid := s.in.uid
-		err = image.ReadStream(ctx, s.in.host.ImageDir(s.in.spec.ID, s.name), s.sealed.Image, file, s.in.imageOptions(s.name))
-		return errors.Join(err, file.Chown(uid, uid), file.Close())
+		return errors.Join(s.copyKeys(ctx, file), file.Chown(uid, uid), file.Close())
 	})
 }
 
 func (s *start) giveUpData(why error) {
-	s.sealed, s.note = SealedPart{}, "its saved data was unusable: "+why.Error()
+	s.sealed, s.heldKeys, s.note = SealedPart{}, nil, "its saved data was unusable: "+why.Error()
 	s.in.log.Printf("%s starts empty because %s", s.name, s.note)
 }
 

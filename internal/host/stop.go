@@ -1,16 +1,12 @@
 package host
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"math"
+	"os"
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/engine/image"
 	"tidewell/internal/host/sandbox"
-	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -26,14 +22,15 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	<-proc.cell.Init.Dying()
 	in.holdCallersOf(name, proc)
 	<-proc.cell.Init.Done()
-	sealed := in.remains(name, proc)
+	sealed, keys := in.remains(proc)
+	proc.lostData = sealed.DataLost
 	proc.close()
 
 	in.mu.Lock()
 	p := in.parts[name]
 	current, ready := p.running == proc && in.ctx.Err() == nil, p.status.Ready
 	if p.running == proc {
-		p.running, p.sealed, p.status.Note = nil, sealed, sealed.Note
+		p.running, p.sealed, p.heldKeys, p.status.Note = nil, sealed, keys, sealed.Note
 	}
 	if current && name == app.Web && proc.stopNote.Load() == nil {
 		p.status.Failure = "the app has ended: " + sealed.Note
@@ -69,34 +66,27 @@ func (in *Instance) holdCallersOf(name app.Part, proc *process) {
 }
 
 // remains returns what an ended process leaves for the part's next start.
-func (in *Instance) remains(name app.Part, proc *process) SealedPart {
+func (in *Instance) remains(proc *process) (sealed SealedPart, heldKeys *os.File) {
 	note := proc.stopNote.Load()
 	if note == nil {
-		return SealedPart{Note: proc.fate()}
+		return SealedPart{Note: proc.fate()}, nil
 	} else if proc.DataFile == "" {
-		return SealedPart{Note: *note, Version: proc.version}
+		return SealedPart{Note: *note, Version: proc.version}, nil
 	}
-	defer proc.farewell.close()
-	ref, err := in.saveData(name, proc)
+	keys, err := proc.takeFarewell()
+	if err == nil && proc.restarts.Load() {
+		return SealedPart{Note: *note}, keys
+	} else if err == nil {
+		defer keys.Close()
+		err = persist(in.ctx, func() (err error) { // this is the data's only copy
+			sealed, err = in.storeKeys(in.ctx, keys, *note)
+			return err
+		})
+	}
 	if err != nil {
-		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err), DataLost: true}
+		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err), DataLost: true}, nil
 	}
-	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(proc.farewell.draft), Note: *note}
-}
-
-func (in *Instance) saveData(name app.Part, proc *process) (ref image.Ref, _ error) {
-	if proc.cell.Init.ExitCode() != 0 {
-		return image.Ref{}, errors.New(proc.fate())
-	}
-	file, err := proc.farewell.finished(proc.DataFile)
-	if err != nil {
-		return image.Ref{}, err
-	}
-	err = persist(in.ctx, func() (err error) { // this is the data's only copy
-		ref, err = image.WriteStream(in.ctx, in.host.ImageDir(in.spec.ID, name), io.NewSectionReader(file, 0, math.MaxInt64), in.imageOptions(name))
-		return err
-	})
-	return ref, err
+	return sealed, nil
 }
 
 // stop asks a running part's program to leave, and kills it if it does not in time.
