@@ -256,6 +256,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
+| [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [failed-rewind-comes-later](bugs/fixed/failed-rewind-comes-later.md) | A | A rewind that had failed happened seconds later | fixed |
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
