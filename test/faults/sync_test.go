@@ -59,3 +59,22 @@ func TestASyncThatWasCutShortEndsBeforeTheNextCommit(t *testing.T) {
 	c.SQL(name, "TABLE stored")
 	assert.Equal(t, "written, and mapped", c.GetPatiently(home, name, "/file").Body)
 }
+
+// A store may end a transaction by removing a file that it synced before the sleep.
+func TestTheRemovalOfAFileFromBeforeASleepSurvivesAKill(t *testing.T) {
+	t.Parallel()
+	const name = "remover"
+	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
+	home := c.Nodes[0]
+	c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": "web: python3 syncer.py\n", "syncer.py": syncerSource}), "-e", "WAY=sync")
+	for _, method := range []string{http.MethodPost, http.MethodDelete} {
+		c.Sleep(name)
+		reply, err := harness.Send(c.Context(), home, method, name, "/undo", "")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, reply.Status)
+	}
+	c.Restart(home)
+	reply := c.GetPatiently(home, name, "/undo")
+	require.Equal(t, http.StatusOK, reply.Status)
+	assert.Empty(t, reply.Body)
+}

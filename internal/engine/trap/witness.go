@@ -43,6 +43,13 @@ func (w *Witness) goBlind(cause error) {
 	slog.Warn("cannot watch an app's syncs, so its files are synced before each output", "err", cause)
 }
 
+// Owe has the next Settle sync, as if a held call had begun.
+func (w *Witness) Owe() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seen++
+}
+
 // Settle returns once sync has run, and succeeded, since the last held call began. Usually that is at once.
 func (w *Witness) Settle(sync func() error) error {
 	seen, settled := w.look()

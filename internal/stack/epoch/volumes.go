@@ -77,7 +77,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		case app.DB:
 			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
 		case app.Web:
-			opts.Guards = &lazy.guards
+			opts.Guards, opts.OweFlush = &lazy.guards, lazy.witness.Owe
 			opts.Detours = volume.Detours{Names: service.ScratchFolders, Dir: service.ScratchDir, Guides: &lazy.guides}
 			// Any app may come to depend on its files' device number; the servers do not.
 			opts.DeviceName = cmp.Or(e.Before.Sealed.Parts[part].DeviceName, string(e.ID))
@@ -163,7 +163,7 @@ func (e *Epoch) Flush(ctx context.Context) error {
 	return nil
 }
 
-// settleSyncs completes any sync of /data that a signal has cut short, and that the app may take for done.
+// settleSyncs completes any sync of /data that a signal has cut short, and any removal there, which the app may take for done.
 func (e *Epoch) settleSyncs(ctx context.Context) error {
 	return e.mounts[app.Web].witness.Settle(func() error { return e.flushVolume(ctx, app.Web) })
 }

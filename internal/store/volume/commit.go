@@ -25,9 +25,14 @@ func (f *fileSystem) commitAll() error {
 // commitNaming follows the removal or renaming of a file, which is how programs end a transaction: SQLite
 // unlinks its journal, and others rename what they have synced. Few sync the folder then, since a local disk
 // forgets the step only in a power cut. Here any takeover would. Other files do not wait, or rm -r would crawl.
+// But one from before the mount may have been synced then, so the program's next output waits in its place.
 func (f *fileSystem) commitNaming(n *node, oldName string, synced bool) error {
-	if !f.cachesWrites() && !n.isDir() && (synced || isJournalName(oldName)) {
+	switch {
+	case f.cachesWrites():
+	case !n.isDir() && (synced || isJournalName(oldName)):
 		return f.commitAll()
+	case (synced || n.stored) && f.opts.OweFlush != nil:
+		f.opts.OweFlush()
 	}
 	return nil
 }

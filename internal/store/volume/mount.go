@@ -52,6 +52,8 @@ type MountOptions struct {
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
 	BeforeWrite func() error
+	// OweFlush, unless nil, hears of a change that must be flushed before the program tells anyone of it. It must not block.
+	OweFlush func()
 	// StoresBirths, unless nil, gives files times of birth and access. It reports whether the log may hold births yet.
 	StoresBirths func() bool
 	// Guards, which may be nil, are asked about each change to a file.

@@ -11,7 +11,7 @@ every earlier write. And SQLite's default commit is the `unlink` of its journal,
 
 **Fix.** On `/data` every `fsync` commits all changes so far. So does removing or renaming a file that was synced, which also covers the common write, sync, rename.
 The mark is lost with the mount, so a name that ends in `-journal` counts as well, for a transaction that spans a sleep; emptying such a file is the commit of `journal_mode=TRUNCATE`.
-A tester then lost the rename of a file that was synced before a sleep, so renaming any file that is older than the mount commits too. Its removal still does not.
+A tester then lost the rename of a file that was synced before a sleep, so renaming any file that is older than the mount commits too. Its removal [came later](old-file-removal-rolled-back.md).
 Committing every `unlink` would make `rm -r` wait for a quorum once a file. PostgreSQL's volume is as before, since it syncs all that it relies on.
 
 **Cost.** One more round to a quorum for each SQLite transaction in rollback mode, and an `fsync` also waits for other files' pending writes.

@@ -1,4 +1,5 @@
 # POST /NAME writes a file of that name, syncs it in the way that WAY names, and answers. GET /NAME reads it.
+# DELETE /NAME removes it, with no sync.
 import ctypes
 import http.server
 import mmap
@@ -53,6 +54,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if way == "cut-short-then-commit":
             commit()
             signal.pause()
+        self.answer(b"")
+
+    def do_DELETE(self):
+        os.unlink("/data" + self.path)
         self.answer(b"")
 
     def write(self):
