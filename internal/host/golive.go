@@ -36,8 +36,8 @@ func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
 	return probe
 }
 
-// startAndJudge starts the candidate. Many servers pass the probe without running the app's code, so where no health path says
-// better, a release must not break the front page. Some apps have none, and even exit when asked for it. So if the page fails,
+// startAndJudge starts the candidate. Many servers pass the probe without running the app's code, so a release must not break
+// its health path, or else the front page. Some apps have none, and even exit when asked for it. So if the page fails,
 // the current release is tried too, in a process that serves nobody.
 func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Writer) error {
 	in, healthPath := c.in, c.release.HealthPath
@@ -49,46 +49,56 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 	if err := c.start(ctx, server, out); err != nil {
 		return err
 	}
-	if healthPath != "" && status >= http.StatusMultipleChoices && out != nil {
-		fmt.Fprintf(out, "GET %s for %s ended at status %d. That passes, but shows only that the app answers.\n", healthPath, in.hostName(), status)
+	inDoubt := c.release.Bundle != current.Bundle || status == http.StatusInternalServerError
+	if healthPath != "" {
+		inDoubt = status >= http.StatusBadRequest && healthPath == current.HealthPath
+		if status >= http.StatusMultipleChoices && out != nil {
+			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, in.hostName(), status)
+		}
 	}
-	if healthPath != "" || c.release.Version == 1 || c.release.Bundle == current.Bundle && status != http.StatusInternalServerError {
+	if !inDoubt || c.release.Version == 1 {
 		return nil
 	}
-	frontPage := service.FrontPageProbe(in.hostName())
-	_, objection := c.proc.probeHTTP(ctx, frontPage)
+	grade, objection := c.grade(ctx)
 	if c.proc.overlap.isLost() {
 		return errHasFiles
 	} else if objection == nil {
 		return nil
 	} else if out != nil {
-		fmt.Fprintf(out, "%v. Trying whether the current release does better; --health-path would spare that.\n", objection)
+		fmt.Fprintf(out, "%v. Trying whether the current release does better; a --health-path that gives 200 would spare that.\n", objection)
 	}
-	isBetter, err := c.servesFrontPage(ctx, current, server)
+	least, err := c.gradeCurrent(ctx, current, server)
 	if err != nil {
 		return err
-	} else if isBetter {
-		server.HTTPProbe = frontPage
+	} else if least > grade {
+		server.HTTPProbe = service.GradeProbe(in.hostName(), healthPath, least, &grade)
 	}
 	return c.start(ctx, server, out)
 }
 
-// servesFrontPage boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
-func (c *Candidate) servesFrontPage(ctx context.Context, current app.Release, server program) (bool, error) {
+// grade asks the process that the candidate has started.
+func (c *Candidate) grade(ctx context.Context) (grade service.Grade, objection error) {
+	_, objection = c.proc.probeHTTP(ctx, service.GradeProbe(c.in.hostName(), c.release.HealthPath, service.Serves, &grade))
+	return grade, objection
+}
+
+// gradeCurrent boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
+func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server program) (service.Grade, error) {
 	dir, err := c.in.findBundle(ctx)
 	if damage.Proved(err) {
-		return false, nil
+		return service.Crashes, nil
 	} else if err != nil {
-		return false, fmt.Errorf("try the current release: %w", err)
+		return 0, fmt.Errorf("try the current release: %w", err)
 	} else if current.Static != "" {
-		return true, nil
+		return service.Serves, nil
 	}
 	earlier := c.in.webProgram(current, dir, server.Port)
 	earlier.HTTPProbe = server.HTTPProbe
+	grade := service.Crashes
 	if err = c.start(ctx, earlier, nil); errors.Is(err, errHasFiles) {
-		return false, err
+		return 0, err
 	} else if err == nil {
-		_, err = c.proc.probeHTTP(ctx, service.FrontPageProbe(c.in.hostName()))
+		grade, _ = c.grade(ctx)
 	}
-	return err == nil, nil
+	return grade, nil
 }

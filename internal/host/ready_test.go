@@ -71,3 +71,35 @@ func TestADeploySaysIfItsHealthCheckWasTurnedAway(t *testing.T) {
 	candidate.Abandon()
 	require.Contains(t, out.String(), "ended at status 400")
 }
+
+func TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for _, c := range []struct {
+		healthPath, current, next string
+		goesLive                  bool
+	}{
+		{"", "200", "400", false},
+		{"", "404", "503", false},
+		{"", "400", "400", true},
+		{"", "200", `503, {"Retry-After": 60}`, true},
+		{"/up", "200", "404", false},
+		{"/up", "400", "400", true},
+		{"/up", "200", "401", true},
+	} {
+		release := func(bundle, head string) app.Release {
+			next := s.nextRelease("red")
+			next.Bundle, next.HealthPath = bundle, c.healthPath
+			next.Web = []string{"node", "-e", "let n = 0; http.createServer((q, r) => r.writeHead(" + head + ").end(() => ++n > 5 && process.exit(3))).listen(process.env.PORT)"}
+			return next
+		}
+		s.spec.Release = release("old", c.current)
+		s.restart()
+		require.NoError(t, s.Ensure(s.context(), app.Web))
+		candidate, err := s.Replace(s.context(), release("new", c.next), s.spec.BundleDir, nil, nil)
+		require.Equal(t, c.goesLive, err == nil, "%+v: %v", c, err)
+		if c.goesLive {
+			candidate.Abandon()
+		}
+	}
+}

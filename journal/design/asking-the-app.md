@@ -18,7 +18,7 @@ A Go, Rack or WSGI handler that ignores both method and path still runs once.
 
 That alone proved too weak: [6 of 12 broken releases](../runs/breaking-deploys.md) still replaced a working one, since the server answered for the app, or the answer was a 500. So new files get `GET /`, at the price of one visit for each such deploy.
 A 500 or silence there cannot simply fail, as some apps have no front page and run today. So the new release must only do no worse than the current one.
-The first try asked the version that serves. Two of our own test apps exit on a path that they lack, so that killed it, and the deploy failed too. Now a throwaway process is asked, and such an app pays three boots. An app that gives 500 as it warms up may be excused wrongly. An app's own 503 passes: it may be in maintenance.
+The first try asked the version that serves. Two of our own test apps exit on a path that they lack, so that killed it, and the deploy failed too. Now a throwaway process is asked, and such an app pays three boots. An app that gives 500 as it warms up may be excused wrongly. An app's own 503 passed, as it may be in maintenance; [now it needs `Retry-After`](../bugs/fixed/refusing-release-goes-live.md).
 
 Only a deploy is this strict. Any other boot has no version to fall back on, and a release that passed the old check must still start.
 
@@ -28,7 +28,7 @@ Only a deploy is this strict. Any other boot has no version to fall back on, and
 Sending `X-Forwarded-Proto: https` from the start would mend one kind of redirect, and not the final slash or the host.
 
 A health path that leads out of the app passes, as a demand to log in always has; a scheduled call fails. A login is known by its path, its password field or its query. A refusal that redirects to any other page cannot be told from a redirect after the job, so the result names the page that answered.
-A 4xx on the health path passes too, as it always has: an app that takes only its own domain would else be locked out. `deploy` says so.
+A 4xx on the health path passes if the current release gives one too: an app that takes only its own domain would else be locked out. `deploy` says so.
 
 ## Who gets `ok`
 
@@ -39,6 +39,6 @@ Refusing `--health-path /` would leave `/index.php`. Judging by the answer's typ
 A deploy also follows redirects within the app: up to nine, to the same host or to the same path on another, with `X-Forwarded-Proto: https` once the app asks for that.
 
 Without a health path, a release waits for any answer but a gateway's error to `PROBE /tidewell-probe`, which no route takes, or else to `GET /`. Other boots wait only for the port.
-A later release with new files, or whose answer was a 500, then gets `GET /`. If that gives a 500 or no answer, the current release is booted to compare, and the new one must do no worse.
+A later release with new files, or whose answer was a 500, then gets `GET /`. If that gives no answer, 400, 500 or a 503 without `Retry-After`, the current release is booted to compare, and the new one must do no worse.
 
 A `restart` of a version that fails its check as it runs is checked like any other boot. Every check has `User-Agent: Tidewell health check`.

@@ -3,6 +3,7 @@ package service
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -54,8 +55,37 @@ func DeployProbe(host, path string) HTTPProbe {
 	}
 }
 
-// FrontPageProbe runs the app's own code. Its 503 passes, since it may be in maintenance.
-func FrontPageProbe(host string) HTTPProbe { return pageProbe(host, "/", isNoCrash) }
+// A Grade says how well an app answered for a page. A release must not get a lower one than the current release.
+type Grade int
+
+// The grades, worst first.
+const (
+	Crashes Grade = iota
+	TurnsAway
+	Serves
+)
+
+// GradeProbe runs the app's own code, by its health path or else its front page. It wants at least a grade, and stores the one that it gave.
+func GradeProbe(host, healthPath string, least Grade, given *Grade) HTTPProbe {
+	return pageProbe(host, cmp.Or(healthPath, "/"), func(r *http.Response) bool {
+		*given = grade(r, healthPath != "")
+		return *given >= least
+	})
+}
+
+// grade takes a demand to log in, a maintenance page with Retry-After and the lack of a front page as meant.
+func grade(r *http.Response, isHealthPath bool) Grade {
+	switch status := r.StatusCode; {
+	case !isTheApps(r), status == http.StatusInternalServerError:
+		return Crashes
+	case status == http.StatusUnauthorized, status == http.StatusForbidden, status == http.StatusTooManyRequests:
+		return Serves
+	case status == http.StatusBadRequest, status > http.StatusBadRequest && isHealthPath,
+		status == http.StatusServiceUnavailable && r.Header.Get("Retry-After") == "":
+		return TurnsAway
+	}
+	return Serves
+}
 
 func pageProbe(host, path string, passes func(*http.Response) bool) HTTPProbe {
 	return func(send errand.Send) error {
@@ -91,10 +121,6 @@ func isTheApps(r *http.Response) bool {
 		return r.Header.Get("Retry-After") != "" || !saysUnavailable.MatchString(r.Header.Get("Server"))
 	}
 	return r.StatusCode != http.StatusBadGateway && r.StatusCode != http.StatusGatewayTimeout
-}
-
-func isNoCrash(r *http.Response) bool {
-	return isTheApps(r) && r.StatusCode != http.StatusInternalServerError
 }
 
 func judge(answer errand.Answer, err error, passes func(*http.Response) bool) error {
