@@ -11,6 +11,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/known"
 )
 
 // beginBody has the app begin a body that has no length, and run a script.
@@ -75,4 +76,14 @@ func TestAnAppThatStopsSendingIsToldFromOneThatCloses(t *testing.T) {
 	require.True(t, conn.(upstream.AppConn).IsHeld())
 	s.eval("kept.destroy(); 0")
 	require.False(t, conn.(upstream.AppConn).IsHeld())
+}
+
+func TestABodyThatAChildBrokeOffDoesNotLookWhole(t *testing.T) {
+	t.Parallel()
+	conn := puppetStack(t, Options{}).beginBody(`require("child_process").spawn("sh", ["-c", "sleep 0.1; printf half; kill -SEGV $$"],
+		{stdio: ["ignore", request.socket, "ignore"]}); request.socket.destroy()`)
+	defer conn.Close()
+	body, err := io.ReadAll(conn)
+	require.Contains(t, string(body), "half")
+	known.Bug(t, "guessed-answers", func(t known.T) { require.ErrorIs(t, err, errEndedByForce) })
 }

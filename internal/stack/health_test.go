@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 func TestAVisitIsNoHealthCheck(t *testing.T) {
@@ -23,4 +24,10 @@ func TestAVisitIsNoHealthCheck(t *testing.T) {
 	for header, value := range map[string]string{"Accept": "text/html,*/*;q=0.8", "Cookie": "a=1", "Authorization": "Bearer a", "Origin": "http://shop", "Referer": "http://shop/", "Sec-Fetch-Dest": "image"} {
 		require.False(t, isCheck("/up", header, value), header)
 	}
+}
+
+func TestAScriptThatFetchesTheHealthPathGetsThePage(t *testing.T) {
+	r := httptest.NewRequest(http.MethodGet, "/prices.csv", nil)
+	r.Header.Set("Accept", "*/*")
+	known.Bug(t, "guessed-answers", func(t known.T) { require.False(t, isHealthCheck(RequestAsk(r), app.Release{HealthPath: r.URL.Path})) })
 }

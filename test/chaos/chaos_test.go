@@ -129,10 +129,6 @@ func TestPointsAndRewindsHoldUnderFaults(t *testing.T) {
 	requirePromises(t, "--rewind-every 500ms --nodes 3 --chores-every 0", "kill,partition,power-loss,power-loss-all", check.Points)
 }
 
-// judged are the timed promises that are more than a deadline. The rest are left to the
-// measured runs, because tests share their machine.
-var judged = []string{check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.StartTime}
-
 // turns bounds the clusters that are judged at once. Each writes over 100 MB/s, and a disk that is behind its load is a fault that no record shows.
 var turns = make(chan struct{}, 2)
 
@@ -153,8 +149,8 @@ func requirePromisesWith(t *testing.T, env []string, flags, kinds string, tested
 	t.Log(output)
 	require.NotContains(t, output, "the run failed", "a node crashed, or a stack stayed away")
 	verdicts, missedDeadline := r.verdicts(), false
-	for promise, v := range verdicts {
-		require.True(t, v.Timed && !slices.Contains(judged, promise) || len(v.Violations) == 0, promise)
+	for _, v := range verdicts {
+		judge(t, v)
 		missedDeadline = missedDeadline || len(v.Violations) > 0
 	}
 	require.Equal(t, missedDeadline, err != nil, "the exit status follows the report: %v", err)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/known"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 	"tidewell/test/harness"
@@ -46,13 +48,6 @@ func starve(ctx context.Context, t *testing.T, pinned []string) {
 	}
 }
 
-// knownFailures logs what is asserted through it, and fails nothing.
-type knownFailures struct{ t *testing.T }
-
-func (k knownFailures) Errorf(format string, args ...any) {
-	k.t.Logf("expected failure:"+format, args...)
-}
-
 // That each request is answered or refused is expected to fail, in some runs: see journal/bugs/open/late-refusals.md.
 // An app that never listens draws the refusals. The loops raise the whole machine's processor pressure, so this runs alone.
 func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
@@ -60,7 +55,7 @@ func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, pinned := startCluster(t), onOneCore(t)
-			home, known := c.Nodes[0], knownFailures{t}
+			home := c.Nodes[0]
 			for _, n := range c.Nodes[:starved] {
 				n.Argv = append(pinned[:3:3], n.Argv...)
 			}
@@ -82,6 +77,7 @@ func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 			defer cancel()
 			starve(ctx, t, pinned)
 			var clients sync.WaitGroup
+			var unsure atomic.Int32
 			for i := 0; wait.For(ctx, 20*time.Millisecond); i++ {
 				via, a := c.Nodes[i%len(c.Nodes)], tenants[[]string{"awake", "asleep", "", "", ""}[i%5]]
 				clients.Go(func() {
@@ -94,10 +90,13 @@ func TestStarvedNodesRefuseInTimeAndKeepTheirStacks(t *testing.T) {
 					if got == refused {
 						assert.Less(t, time.Since(began), refusalDeadline, "a refusal through %s", via.Name)
 					}
-					assert.NotEqual(known, unknown, got, "a request through %s was neither answered nor refused", via.Name)
+					if got == unknown {
+						unsure.Add(1)
+					}
 				})
 			}
 			clients.Wait()
+			known.Race(t, "late-refusals", func(t known.T) { assert.Zero(t, unsure.Load(), "requests were neither answered nor refused") })
 			for name, a := range tenants {
 				after := a.read(home)
 				assert.Equal(t, before[name].Boot, after.Boot, "%s has booted", name)

@@ -24,6 +24,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -175,9 +176,9 @@ func TestAJoiningNodeServesAnIssuedCertificate(t *testing.T) {
 	restartAlone()
 	require.NoError(t, err)
 
-	// Expected to fail, as for a name that this node has never served: see journal/bugs/open/joining-node-speaks-no-tls.md.
+	// As for a name that this node has never served.
 	require.NoError(t, os.RemoveAll(copies))
 	restartAlone()
-	require.Error(t, err, "the bug has gone: remove its known issue, and turn this test round")
+	known.Bug(t, "joining-node-speaks-no-tls", func(t known.T) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "remote error: tls")
 }

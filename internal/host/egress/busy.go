@@ -18,7 +18,7 @@ func (g *Gateway) Busy() string {
 		return "the app awaits an answer from a name server"
 	}
 	g.mu.Lock()
-	streams := slices.Collect(maps.Keys(g.streams))
+	streams := slices.AppendSeq(slices.Collect(maps.Keys(g.streams)), maps.Keys(g.diverted))
 	g.mu.Unlock()
 	var unread map[[2]netip.AddrPort]int
 	if len(streams) > 0 && g.opts.Unread != nil {

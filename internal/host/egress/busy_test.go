@@ -20,7 +20,7 @@ type bench struct {
 	server net.Listener
 }
 
-func newBench(t *testing.T, gate func(context.Context) error) bench {
+func newBench(t *testing.T, gate func(context.Context) error, changes ...func(*Options)) bench {
 	t.Parallel()
 	local := net.IPv4(127, 0, 0, 1)
 	exit, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: local})
@@ -30,12 +30,16 @@ func newBench(t *testing.T, gate func(context.Context) error) bench {
 	server, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: local})
 	require.NoError(t, err)
 	require.NoError(t, server.SetDeadline(time.Now().Add(time.Minute)))
-	g := Serve(exit, resolver, Options{
+	opts := Options{
 		Policy: Policy{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}, Gate: gate, Logf: t.Logf,
 		Dial: func(context.Context, string, string) (net.Conn, error) {
 			return net.Dial("tcp", server.Addr().String())
 		},
-	})
+	}
+	for _, change := range changes {
+		change(&opts)
+	}
+	g := Serve(exit, resolver, opts)
 	t.Cleanup(func() { g.Close(); _ = server.Close() })
 	return bench{g, t, server}
 }

@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	maxQueries       = 64 // at once; more are dropped, and the app's resolver asks again
+	maxQueries       = 4096 // at once; more are dropped, and the app's resolver asks again
+	maxQueriesOut    = 256  // each takes a descriptor; the rest wait their turn
 	maxDatagramBytes = 4096
-	queryTimeout     = 2 * time.Second // for each name server
+	queryTimeout     = 2 * time.Second  // for each name server
+	turnTimeout      = 10 * time.Second // by which a resolver has given up
 	dnsPort          = 53
 )
 
@@ -66,6 +68,14 @@ func refuse(query []byte) []byte {
 
 // resolve goes on to the next server where the C library would, since the app knows only of this one.
 func (g *Gateway) resolve(query []byte) (last []byte) {
+	select {
+	case g.queriesOut <- struct{}{}:
+		defer func() { <-g.queriesOut }()
+	case <-time.After(turnTimeout):
+		return nil
+	case <-g.ctx.Done():
+		return nil
+	}
 	for _, server := range g.nameServers() {
 		answer, err := g.ask(server, query)
 		if err != nil {

@@ -21,6 +21,8 @@ import (
 const (
 	// MaxConnections bounds a stack's outbound connections. More are reset.
 	MaxConnections = 512
+	// maxDiverted bounds those to the stack's own servers that the node relays, since they came before the server was up.
+	maxDiverted = 4096
 
 	dialTimeout = 15 * time.Second
 	// A piece waits for one round of the gate, so its size bounds the upload rate.
@@ -47,19 +49,21 @@ type Options struct {
 
 // Gateway serves one stack.
 type Gateway struct {
-	opts     Options
-	exit     *net.TCPListener
-	resolver *net.UDPConn
-	ctx      context.Context
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
-	queries  chan struct{} // has a token for each that is open
+	opts       Options
+	exit       *net.TCPListener
+	resolver   *net.UDPConn
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+	queries    chan struct{} // has a token for each that is open
+	queriesOut chan struct{} // and for each that a name server has
 
 	doubtSince atomic.Pointer[time.Time] // see bearsDoubt
 	servers    *lru.Cache[netip.AddrPort, *server]
 
-	mu      sync.Mutex
-	streams map[*stream]struct{}
+	mu       sync.Mutex
+	streams  map[*stream]struct{} // outbound
+	diverted map[*stream]struct{}
 }
 
 // Serve carries the connections that exit accepts to their local address, and answers
@@ -68,7 +72,10 @@ func Serve(exit *net.TCPListener, resolver *net.UDPConn, opts Options) *Gateway 
 	if opts.Dial == nil {
 		opts.Dial = new(net.Dialer).DialContext
 	}
-	g := &Gateway{opts: opts, exit: exit, resolver: resolver, queries: make(chan struct{}, maxQueries), streams: map[*stream]struct{}{}}
+	g := &Gateway{
+		opts: opts, exit: exit, resolver: resolver, queries: make(chan struct{}, maxQueries), queriesOut: make(chan struct{}, maxQueriesOut),
+		streams: map[*stream]struct{}{}, diverted: map[*stream]struct{}{},
+	}
 	g.servers, _ = lru.New[netip.AddrPort, *server](MaxConnections) // it fails only for a bad size
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.workers.Go(g.accept)
@@ -96,15 +103,15 @@ func (g *Gateway) accept() {
 		ctx, abort := context.WithCancel(g.ctx)
 		now, to := time.Now(), inner.LocalAddr().(*net.TCPAddr).AddrPort()
 		s := &stream{to: to, server: g.call(to, now), inner: inner, abort: abort, began: now, talk: talk{moved: now}}
-		if !g.add(s) {
+		if limit, added := g.add(s); !added {
 			abort()
-			g.opts.Logf("outbound connection to %s refused: the app has %d open already", s.to, MaxConnections)
+			g.opts.Logf("outbound connection to %s refused: the app has %d open already", s.to, limit)
 			reset(inner)
 			continue
 		}
 		g.workers.Go(func() {
 			defer g.remove(s)
-			if s.to.Addr().IsLoopback() && !g.isResolver(s.to) && g.opts.Diverted != nil {
+			if g.isDiverted(s) {
 				if g.opts.Diverted(inner) != nil {
 					reset(inner)
 				}
@@ -118,14 +125,23 @@ func (g *Gateway) accept() {
 	}
 }
 
-func (g *Gateway) add(s *stream) bool {
+func (g *Gateway) isDiverted(s *stream) bool {
+	return s.to.Addr().IsLoopback() && !g.isResolver(s.to) && g.opts.Diverted != nil
+}
+
+func (g *Gateway) add(s *stream) (limit int, added bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.streams) >= MaxConnections && !g.makeRoom() {
-		return false
+	if g.isDiverted(s) {
+		if added = len(g.diverted) < maxDiverted; added {
+			g.diverted[s] = struct{}{}
+		}
+		return maxDiverted, added
 	}
-	g.streams[s] = struct{}{}
-	return true
+	if added = len(g.streams) < MaxConnections || g.makeRoom(); added {
+		g.streams[s] = struct{}{}
+	}
+	return MaxConnections, added
 }
 
 // makeRoom resets the stalest connection that the app has ended. Its server may never end it, and
@@ -150,6 +166,7 @@ func (g *Gateway) remove(s *stream) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.streams, s)
+	delete(g.diverted, s)
 }
 
 // carry returns an error only if the connection could not be made. After a later failure

@@ -48,7 +48,7 @@ func TestParseNameServers(t *testing.T) {
 func TestAServerThatFailsIsPassedOver(t *testing.T) {
 	const serverFailure, noSuchName, refused = 2, 3, 5
 	for want, codes := range map[byte][]uint16{0: {serverFailure, refused, 0}, noSuchName: {noSuchName, 0}, refused: {serverFailure, refused}} {
-		g := &Gateway{ctx: t.Context()}
+		g := &Gateway{ctx: t.Context(), queriesOut: make(chan struct{}, 1)}
 		for _, code := range codes { // a server's port is its answer
 			g.opts.NameServers = append(g.opts.NameServers, netip.AddrPortFrom(netip.IPv6Loopback(), code))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 func TestHealthPathIsSentAsItIs(t *testing.T) {
@@ -58,4 +59,9 @@ func TestAReleaseCannotHaveItsStacksPorts(t *testing.T) {
 	for port, want := range map[string]error{"5432": ErrPortTaken, "06379": ErrPortTaken, "80": nil, "": nil} {
 		require.Equal(t, want, CheckPort(app.Release{Env: map[string]string{"PORT": port}}), port)
 	}
+}
+
+func TestAReleaseThatHasLostItsRoutesDoesWorseThanOneThatServes(t *testing.T) {
+	given := grade(&http.Response{StatusCode: http.StatusNotFound}, false)
+	known.Bug(t, "guessed-answers", func(t known.T) { require.Less(t, given, Serves) })
 }

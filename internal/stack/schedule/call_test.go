@@ -16,6 +16,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/known"
 )
 
 const handlerTime = 48 * time.Hour
@@ -80,4 +81,16 @@ func TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer(t *testing.T) {
 		require.Equal(t, []any{want.status, want.status == ""}, []any{status, err != nil}, location)
 		require.Equal(t, []string{" shop.localhost/job?a=1", want.second, ""}, []string{<-asked, <-asked, <-asked})
 	}
+}
+
+func TestACallThatIsSentAwayToTheFrontPageHasFailed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/" {
+			http.Redirect(w, r, "/", http.StatusFound)
+		}
+	}))
+	defer server.Close()
+	pool := upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
+	_, err := (&Scheduler{domain: "localhost"}).call(t.Context(), pool, app.NewID("shop"), "/job", time.Now())
+	known.Bug(t, "guessed-answers", func(t known.T) { require.Error(t, err) })
 }

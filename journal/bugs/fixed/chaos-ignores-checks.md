@@ -16,7 +16,9 @@ The load also takes backups and reads them back, runs commands, and passes a nam
 A third run leaves 18 s, and goes on until each has had one.
 
 **Not done.** A fault on a stack's follower still excuses its cache, and a killed part excuses the other stacks of that node. The record does not know a stack's home at each moment.
-The six checks that are only deadlines are still left to measured runs.
+
+**Again.** Ten checks of deadlines were still ignored. Now all are judged. A miss is an expected failure only under an open bug's name, and, but for the 500 ms, only if some task of the machine waited for half of a second in its span.
+`TestAPlantedMissFailsUnlessItIsAnOpenBugs` plants a late refusal, a late takeover and a request with no answer.
 
 **Cost.** About two minutes of CI.
 

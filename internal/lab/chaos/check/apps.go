@@ -84,7 +84,7 @@ func checkOrders(r *run, v *Verdict) {
 			continue // a request may cancel a sleep, and so a move
 		}
 		if v.Cases++; o.Error != "" {
-			v.violate("%v..%v %s %s: %.200s%s", o.Start, o.End, o.Verb, o.Target, o.Error, r.pressure(o.Span))
+			r.miss(v, o.Span, "%v..%v %s %s: %.200s", o.Start, o.End, o.Verb, o.Target, o.Error)
 		}
 	}
 }
@@ -126,8 +126,9 @@ func checkScheduleKept(r *run, v *Verdict) {
 			if v.Cases++; times[due] > 0 {
 				continue
 			}
-			if missed++; !r.disturbed(history.Span{Start: due, End: due.Add(leeway)}) {
-				v.violate("%v %s: never called", due, stack)
+			span := history.Span{Start: due, End: due.Add(leeway)}
+			if missed++; !r.disturbed(span) {
+				r.miss(v, span, "%v %s: never called", due, stack)
 			}
 		}
 	}

@@ -40,7 +40,7 @@ func checkStartTime(r *run, v *Verdict) {
 			continue
 		}
 		if v.Cases++; !r.entranceStopped(c) {
-			v.violate("%s%s", describe(c), r.pressure(c.Span))
+			r.miss(v, c.Span, "%s", describe(c))
 		}
 	}
 }

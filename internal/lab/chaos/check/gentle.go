@@ -25,7 +25,7 @@ func checkRestarts(r *run, v *Verdict) {
 		if v.Cases++; refused(c) {
 			refusals++
 		} else if !c.Acknowledged() {
-			v.violate("%s%s", describe(c), r.pressure(c.Span))
+			r.miss(v, c.Span, "%s", describe(c))
 		}
 	}
 	v.Evidence = fmt.Sprintf("requests to other nodes during an orderly restart; %d were refused", refusals)
@@ -43,7 +43,7 @@ func checkDetours(r *run, v *Verdict) {
 			continue
 		}
 		if v.Cases++; !c.Acknowledged() {
-			v.violate("%s%s", describe(c), r.pressure(c.Span))
+			r.miss(v, c.Span, "%s", describe(c))
 		}
 	}
 }

@@ -61,9 +61,9 @@ func checkJobs(r *run, v *Verdict) {
 				frozen++
 			}
 			if j.End > limit.End && j.done {
-				v.violate("%s: due at %v, and done %v later%s", describe(j.call), due, j.End.Sub(due).Round(time.Millisecond), r.pressure(j.Span))
+				r.miss(v, j.Span, "%s: due at %v, and done %v later", describe(j.call), due, j.End.Sub(due).Round(time.Millisecond))
 			} else if j.End > limit.End {
-				v.violate("%s: due at %v, and never done%s", describe(j.call), due, r.pressure(limit))
+				r.miss(v, limit, "%s: due at %v, and never done", describe(j.call), due)
 			}
 		}
 	}

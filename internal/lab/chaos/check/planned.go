@@ -30,12 +30,12 @@ func checkPlanned(r *run, v *Verdict) {
 		case c.Channel != history.Response && (r.cameToStoppingNode(c.Node, c.End) || steps[at].Start < whole.Start.Add(arrivalTime) || steps[at].Start.Add(grace) < c.End):
 			cut++
 		default:
-			v.violate("%s%s", describe(c), r.pressure(c.Span))
+			r.miss(v, c.Span, "%s", describe(c))
 		}
 	}
 	for _, o := range r.Orders {
 		if o.Verb == history.PrepareReboot && o.Error != "" && !r.disturbed(o.Span, history.Restart, history.Reboot) {
-			v.violate("%v %s %s: %.200s%s", o.Start, o.Verb, o.Target, o.Error, r.pressure(o.Span))
+			r.miss(v, o.Span, "%v %s %s: %.200s", o.Start, o.Verb, o.Target, o.Error)
 		}
 	}
 	v.Evidence = fmt.Sprintf("calls during drains and orderly restarts, the slowest in %v; %d sessions were cut that had no grace left", v.Longest.Round(time.Millisecond), cut)

@@ -103,7 +103,7 @@ func checkRefusalTime(r *run, v *Verdict) {
 		default:
 			v.Cases++
 			if v.Longest = max(v.Longest, c.Took()); c.Took() > refusalLimit {
-				v.violate("%s: too late%s", describe(c), r.pressure(c.Span))
+				r.miss(v, c.Span, "%s: too late", describe(c))
 			}
 		}
 	}
@@ -148,7 +148,7 @@ func checkUndisturbed(r *run, v *Verdict) {
 		case (refused(c) || c.Channel != history.Response) && r.ordered(history.Drain, "", c.Span):
 			drained++
 		default:
-			v.violate("%s%s", describe(c), r.pressure(c.Span))
+			r.miss(v, c.Span, "%s", describe(c))
 		}
 	}
 	v.Evidence = fmt.Sprintf("calls while no fault was in force; %d were refused or cut off during a drain", drained)

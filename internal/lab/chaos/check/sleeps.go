@@ -69,7 +69,7 @@ func checkSleeps(r *run, v *Verdict) {
 				continue
 			}
 			if v.Cases++; !slices.ContainsFunc(all[i].calls, func(c *history.Call) bool { return c.Wake != "" }) {
-				v.violate("%s: no wake, though the stack had been left alone since %v", describe(first), rest.Start)
+				r.miss(v, rest, "%s: no wake, though the stack had been left alone since %v", describe(first), rest.Start)
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func checkWakeTime(r *run, v *Verdict) {
 		v.Evidence = fmt.Sprintf("%s, %d of them over %v; %s", v.Evidence, len(late), limit, percentiles(took))
 	}
 	for i := 0; !withinP99(len(late), len(took)) && i < len(late); i++ {
-		v.violate("%s%s: %s", describe(late[i]), r.pressure(late[i].Span), late[i].Timing)
+		r.miss(v, late[i].Span, "%s: %s", describe(late[i]), late[i].Timing)
 	}
 }
 

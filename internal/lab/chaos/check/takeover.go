@@ -92,7 +92,7 @@ func checkTakeover(r *run, v *Verdict) {
 			longest = max(longest, outage.End.Sub(from))
 			v.Cases, v.Longest = v.Cases+1, max(v.Longest, longest)
 			if took[cause] = append(took[cause], longest); longest > takeoverLimit {
-				v.violate("%v %s: no answer for %v (%s)%s", outage.Start, stack, longest.Round(time.Millisecond), cause, r.pressure(outage))
+				r.miss(v, outage, "%v %s: no answer for %v (%s)", outage.Start, stack, longest.Round(time.Millisecond), cause)
 			}
 		}
 	}
