@@ -135,6 +135,12 @@ func (p *process) settleCache(ctx context.Context) error {
 // fitCache restarts the cache, with its keys, if it is to become durable or to cease to be.
 // The app must not run, as it would lose its connections. Its old versions are waited for.
 func (in *Instance) fitCache(ctx context.Context) error {
+	select {
+	case in.fitting <- struct{}{}: // stops of one process must not overlap
+		defer func() { <-in.fitting }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	for {
 		if is, wanted := in.cacheDurability(); is == wanted {
 			return nil

@@ -142,6 +142,8 @@ func (s *cacheStack) requireStaysVolatile(why string) {
 
 	release := s.spec.Release
 	release.Version, release.Redis = 2, app.RedisDurable
+	err = s.SetReleaseAndCache(s.context(), release, s.spec.BundleDir, nil, func() error { return errors.New("it was recorded") })
+	require.ErrorContains(s.t, err, why)
 	s.SetRelease(release, s.spec.BundleDir)
 	s.eval("1")
 	s.requireValue("kept")

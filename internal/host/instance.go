@@ -49,6 +49,7 @@ type Instance struct {
 	folderTrial *folderTrial
 	furnishing  chan struct{} // see lockFolders
 	cache       cacheMode
+	fitting     chan struct{}         // holds a token during fitCache
 	processes   map[*process]struct{} // the parts', and every other that has a sandbox
 	webStarts   int
 	guests      map[*guest]struct{} // which rule out a freeze
@@ -89,6 +90,7 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		bundleDir:  spec.BundleDir,
 		furnishing: make(chan struct{}, 1),
 		cache:      cacheMode{durable: spec.DurableCache},
+		fitting:    make(chan struct{}, 1),
 		processes:  map[*process]struct{}{},
 		guests:     map[*guest]struct{}{},
 		refusals:   map[*error]struct{}{},

@@ -92,3 +92,21 @@ func TestAnEarlierReleasesCacheBecomesDurableWithItsKeys(t *testing.T) {
 	c.Restart(n)
 	require.Equal(t, 3, cacheCount(t, c))
 }
+
+func TestADeployWithoutAStartChangesTheCacheWithItsKeys(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	count := func() string { return c.Tidewell("redis", "hello", "INCR", "count") }
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	require.Equal(t, "1", count())
+
+	c.Deploy("hello", workerApp(t), "--no-start")
+	require.Equal(t, "2", count())
+	require.NotContains(t, c.Tidewell("logs", "hello"), "worker booted")
+	c.Restart(c.Nodes[0])
+	require.Equal(t, "3", count())
+
+	c.Deploy("hello", workerApp(t), "--no-start", "--redis", "volatile")
+	require.False(t, hasDurableCache(c))
+	require.Equal(t, "4", count())
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -266,6 +267,16 @@ func (i *instance) Blockages() []sandbox.Blockage {
 }
 
 func (*instance) LeaveNoWebImage(context.Context) error { return nil }
+
+func (*instance) FitCache(context.Context) error { return nil }
+
+func (i *instance) SetReleaseAndCache(_ context.Context, release app.Release, dir string, _ io.Writer, record func() error) error {
+	err := record()
+	if err == nil {
+		i.SetRelease(release, dir)
+	}
+	return err
+}
 
 func (i *instance) Part(name app.Part) host.PartStatus { return i.Parts()[name] }
 

@@ -36,6 +36,8 @@ type Instance interface {
 	HurryOldVersions(drain, goneWithin time.Duration) (gone []<-chan struct{})
 	LeaveNoWebImage(context.Context) error
 	SetRelease(release app.Release, bundleDir string)
+	SetReleaseAndCache(ctx context.Context, release app.Release, bundleDir string, out io.Writer, record func() error) error
+	FitCache(context.Context) error
 	Run(context.Context, host.RunSpec) (int, error)
 	EndGuests(ctx context.Context, cause error) (readmit func(), _ error)
 	WhilePaused(ctx context.Context, cluster string, snapshot func(context.Context) error) error

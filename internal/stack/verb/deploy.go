@@ -97,8 +97,8 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	}
 	failpoint.Hit("deploy.committed")
 	v.Promote(candidate)
-	if next.Redis == app.RedisVolatile && v.State().DurableCache {
-		bootAgain(ctx, v, next)
+	if endsDurability(v, next) {
+		tellOfCache(opts.Out, bootAgain(ctx, v, next))
 	}
 	return next, nil
 }
@@ -129,19 +129,6 @@ func try(ctx context.Context, v stack.Visit, current, next app.Release, opts Dep
 	})
 }
 
-// bootAgain lets the cache become volatile. That must wait for the release's record, or a crash
-// would bring the old workers back to empty queues. If it fails, the next request boots the app.
-func bootAgain(ctx context.Context, v stack.Visit, release app.Release) {
-	bundleDir, err := v.BundleDir(ctx, release)
-	if err != nil {
-		return
-	}
-	v.SetRelease(release, bundleDir)
-	if instance, err := v.InstanceOn(ctx, release); err == nil {
-		_ = instance.Ensure(ctx, app.Web)
-	}
-}
-
 // deferRelease records a release, and retires the current version so that the next request boots it.
 func deferRelease(ctx context.Context, v stack.Visit, current, next app.Release, opts DeployOptions) error {
 	bundleDir, err := v.BundleDir(ctx, next)
@@ -156,6 +143,9 @@ func deferRelease(ctx context.Context, v stack.Visit, current, next app.Release,
 		if err != nil {
 			return err
 		}
+	}
+	if changesCache(v, current, next) {
+		return deferWithCache(ctx, v, current, next, bundleDir, opts)
 	}
 	if err := commitRelease(ctx, v, next, opts); err != nil {
 		return err
