@@ -273,6 +273,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [marks-go-unreported](bugs/fixed/marks-go-unreported.md) | A | The bounds on number dropped marks and ways back before automatic points, and said nothing | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
+| [no-start-stays-volatile](bugs/fixed/no-start-stays-volatile.md) | A | `deploy --no-start` left Redis volatile. | fixed |
 | [old-file-removal-rolled-back](bugs/fixed/old-file-removal-rolled-back.md) | A | A takeover brought back a file that was synced before a sleep and removed after it. | fixed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
