@@ -46,7 +46,7 @@ func (f *folder) holdsPythonPackages(given Given) bool {
 	}
 	said := given.Web + "\n" + given.Variables
 	for _, name := range pathsIn(given.Web) {
-		said += f.scan(name)
+		said += f.code(name)
 	}
 	return slices.ContainsFunc([]string{".venv", "venv", "env"}, func(dir string) bool {
 		return f.first(dir+"/pyvenv.cfg") != "" && matches(`(^|[^\w.])`+regexp.QuoteMeta(dir)+`/(bin|lib)\b`, said)

@@ -122,7 +122,7 @@ func managerOf(f *folder, p packageJSON) manager {
 		return locked(manager{name: name, lock: f.first("pnpm-lock.yaml"), tool: tool}, "install --prod=false --frozen-lockfile", "install --prod=false")
 	case name == "yarn" && (strings.Contains(lock, "\n__metadata:") || matches(`^\D*[2-9]`, version)):
 		tool := "@yarnpkg/cli-dist@" + cmp.Or(version, map[string]string{"4": "2", "5": "3", "6": "3"}[find(`__metadata:\s+version: (\d+)`, lock)], "4")
-		if strings.Contains(f.scan(".yarnrc.yml"), "yarnPath") { // any Yarn hands over to the repository's own
+		if strings.Contains(f.code(".yarnrc.yml"), "yarnPath") { // any Yarn hands over to the repository's own
 			tool = "yarn@1"
 		}
 		return locked(manager{name: name, lock: f.first("yarn.lock"), tool: tool}, "install --immutable", "install")
@@ -150,7 +150,7 @@ func planNode(f *folder, given Given) App {
 		},
 	}
 	isBerry := m.name == "yarn" && !strings.Contains(m.install, "--production")
-	usesPnP := isBerry && !matches(`nodeLinker:\s*["']?(node-modules|pnpm)`, f.scan(".yarnrc.yml"))
+	usesPnP := isBerry && !matches(`nodeLinker:\s*["']?(node-modules|pnpm)`, f.code(".yarnrc.yml"))
 	if isBerry { // its packages are those in its cache
 		delete(found.Plan.Env, "YARN_CACHE_FOLDER")
 		found.Env["YARN_ENABLE_GLOBAL_CACHE"], found.Env["YARN_ENABLE_TELEMETRY"], found.Env["YARN_GLOBAL_FOLDER"] = "false", "false", "/tmp/.yarn"

@@ -54,7 +54,7 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		found.Summary, found.Static, found.Plan.Publish = "a static site by "+b.name+", on "+found.Summary, b.kind, b.publish
 	}
 	switch line := p.script(script); {
-	case p.uses("next") && matches(`output:\s*["']export`, f.scan(f.glob("next.config.*")...)):
+	case p.uses("next") && matches(`output:\s*["']export`, f.code(f.first("next.config.js", "next.config.mjs", "next.config.ts", "next.config.mts"))):
 		site(siteBuilder{name: "Next.js", kind: app.StaticPages, publish: []string{"out"}})
 	case p.uses("nuxt") && matches(`nux[ti] generate`, p.script("build")):
 		site(siteBuilder{name: "Nuxt", kind: app.StaticPages, publish: []string{".output/public", "dist"}})

@@ -3,10 +3,8 @@ package detect
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 
 	"tidewell/internal/build/plan"
@@ -94,67 +92,4 @@ func planPython(f *folder, given Given) App {
 	}
 	startPython(f, &found, given)
 	return found
-}
-
-// startPython knows Django, and the frameworks whose app is an object in one of the usual files.
-func startPython(f *folder, found *App, given Given) {
-	packages := strings.ToLower(f.scan(f.glob("*requirements*.txt", "requirements/*", "pyproject.toml", "Pipfile")...))
-	serve := func(framework, server, arguments string) {
-		if found.Summary = framework + " on " + found.Summary; given.Web != "" {
-			return
-		}
-		found.Web = server + " " + arguments
-		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: "Get a server", Command: fmt.Sprintf("test -x %s/bin/%s || pip install -q %[2]s", venvFolder, server)})
-	}
-	const gunicornFlags = "--bind 0.0.0.0:$PORT --threads 4 "
-	if manage := f.glob("manage.py", "[^.]*/manage.py"); len(manage) > 0 && strings.Contains(f.scan(manage[0]), "django") {
-		dir := path.Dir(manage[0])
-		settings := f.scan(f.glob(path.Join(dir, "*/settings*.py"), path.Join(dir, "*/settings/*.py"))...)
-		if module := cmp.Or(find(`WSGI_APPLICATION\s*=\s*["']([\w.]+)\.application`, settings), moduleOf(dir, f.glob(path.Join(dir, "*/wsgi.py")))); module != "" {
-			serve("Django", "gunicorn", gunicornFlags+"--chdir "+quoted(dir)+" "+quoted(module))
-		}
-		if media := find(`(?m)^MEDIA_ROOT\s*=\s*(?:BASE_DIR\s*/|os\.path\.join\(BASE_DIR,)\s*["'](\w[\w/-]*)["']\)?\s*$`, settings); media != "" {
-			found.Persist = []string{path.Join(dir, media)}
-		}
-		run := "python " + quoted(manage[0])
-		if matches(`(?m)^\s*STATIC_ROOT\s*=`, settings) {
-			found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: run + " collectstatic --noinput"})
-		}
-		if matches(`DATABASE_URL|dj_database_url|env\.db`, settings) && !strings.Contains(settings, "backends.sqlite3") {
-			found.Release = run + " migrate --noinput"
-		}
-		return
-	}
-	files := f.glob("main.py", "app.py", "server.py", "wsgi.py", "asgi.py", "application.py", "run.py", "streamlit_app.py", "[^.]*/main.py", "[^.]*/app.py", "src/*/main.py", "src/*/app.py", "[^.]*/__init__.py", "*.py")
-	for _, file := range files {
-		source, module := f.scan(file), quoted(moduleOf(".", []string{file}))
-		if matches(`^(tests?|venv|docs|examples?)/`, file) {
-			continue
-		} else if object := find(`(?m)^(\w+)\s*(?::\s*[\w.]+\s*)?=\s*(?:\w+\.)?(?:FastAPI|Starlette|Quart|Litestar)\(`, source); object != "" {
-			serve("ASGI", "uvicorn", "--host 0.0.0.0 --port $PORT "+module+":"+object)
-		} else if object := find(`(?m)^(\w+)\s*(?::\s*[\w.]+\s*)?=\s*(?:\w+\.)?(?:Flask|Bottle|create_app)\(`, source); object != "" && !strings.Contains(packages, "fastapi") {
-			serve("WSGI", "gunicorn", gunicornFlags+module+":"+object)
-		} else if matches(`(?m)^def create_app\(`, source) && strings.Contains(source, "Flask(") {
-			serve("WSGI", "gunicorn", gunicornFlags+quoted(moduleOf(".", []string{file})+":create_app()"))
-		} else if matches(`(?m)^import streamlit`, source) {
-			serve("Streamlit", "streamlit", "run "+quoted(file)+" --server.port $PORT --server.headless true")
-		} else {
-			continue
-		}
-		return
-	}
-	if script := f.first("main.py", "app.py", "server.py"); script != "" {
-		found.Web = "python " + script
-	} else if scripts := slices.Collect(maps.Keys(readPyproject(f).Project.Scripts)); len(scripts) == 1 && f.first("package.json", "go.mod") == "" {
-		found.Web = quoted(scripts[0])
-	}
-}
-
-// moduleOf names the first of the files as Python imports it from dir, or returns "".
-func moduleOf(dir string, files []string) string {
-	if len(files) == 0 {
-		return ""
-	}
-	name := strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(files[0], dir+"/"), ".py"), "/__init__")
-	return strings.ReplaceAll(name, "/", ".")
 }

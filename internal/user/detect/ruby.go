@@ -25,7 +25,7 @@ var ruby = language{
 
 func asksForRuby(f *folder) plan.Runtime {
 	var clauses []string
-	for _, clause := range regexp.MustCompile(`["']([~<>=!\s]*\d[\d.]*)["']`).FindAllStringSubmatch(find(`(?m)^\s*ruby[\s(]+(["'][^#\n:]*)`, f.scan("Gemfile")), -1) {
+	for _, clause := range regexp.MustCompile(`["']([~<>=!\s]*\d[\d.]*)["']`).FindAllStringSubmatch(find(`(?m)^\s*ruby[\s(]+(["'][^#\n:]*)`, f.code("Gemfile")), -1) {
 		clauses = append(clauses, asRange(clause[1]))
 	}
 	locked := ask{"Gemfile.lock", find(`RUBY VERSION\s+ruby (\d+\.\d+\.\d+)`, f.scan("Gemfile.lock"))}
@@ -39,7 +39,7 @@ func asksForRuby(f *folder) plan.Runtime {
 const gemsFolder = plan.OwnFolder + "/gems"
 
 func planRuby(f *folder, _ Given) App {
-	gems := f.scan("Gemfile", "Gemfile.lock")
+	gems := f.code("Gemfile", "Gemfile.lock")
 	has := func(names string) bool {
 		return matches(`(?m)^\s*gem[\s(]+["'](`+names+`)["']|^    (`+names+`) \(`, gems)
 	}

@@ -1,0 +1,142 @@
+package detect
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewell/internal/build/plan"
+)
+
+// pythonServer is a program that serves an app. The zero one stands for none.
+type pythonServer struct{ framework, program, arguments string }
+
+func wsgi(target string) pythonServer {
+	return pythonServer{"WSGI", "gunicorn", "--bind 0.0.0.0:$PORT --threads 4 " + target}
+}
+
+func asgi(target string) pythonServer {
+	return pythonServer{"ASGI", "uvicorn", "--host 0.0.0.0 --port $PORT " + target}
+}
+
+// startPython knows Django, and the frameworks whose app is an object in one of the usual files.
+func startPython(f *folder, found *App, given Given) {
+	var server pythonServer
+	manage := f.glob("manage.py", "[^.]*/manage.py")
+	isDjango := len(manage) > 0 && strings.Contains(f.code(manage[0]), "django")
+	if isDjango {
+		server = planDjango(f, found, manage[0])
+	} else if given.Web == "" && given.Static == "" {
+		server = findPythonApp(f)
+	}
+	if server.program != "" {
+		if found.Summary = server.framework + " on " + found.Summary; given.Web == "" {
+			found.Web = server.program + " " + server.arguments
+			found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: "Get a server", Command: fmt.Sprintf("test -x %s/bin/%s || pip install -q %[2]s", venvFolder, server.program)})
+		}
+	} else if isDjango {
+		return
+	} else if script := f.first("main.py", "app.py", "server.py"); script != "" {
+		found.Web = "python " + script
+	} else if scripts := slices.Collect(maps.Keys(readPyproject(f).Project.Scripts)); len(scripts) == 1 && f.first("package.json", "go.mod") == "" {
+		found.Web = quoted(scripts[0])
+	}
+}
+
+func planDjango(f *folder, found *App, manage string) (server pythonServer) {
+	dir := path.Dir(manage)
+	settings := f.code(f.glob(path.Join(dir, "*/settings*.py"), path.Join(dir, "*/settings/*.py"))...)
+	if module := cmp.Or(find(`WSGI_APPLICATION\s*=\s*["']([\w.]+)\.application`, settings), moduleOf(dir, f.glob(path.Join(dir, "*/wsgi.py"))...)); module != "" {
+		server = wsgi("--chdir " + quoted(dir) + " " + quoted(module))
+		server.framework = "Django"
+	}
+	if media := find(`(?m)^MEDIA_ROOT\s*=\s*(?:BASE_DIR\s*/|os\.path\.join\(BASE_DIR,)\s*["'](\w[\w/-]*)["']\)?\s*$`, settings); media != "" {
+		found.Persist = []string{path.Join(dir, media)}
+	}
+	run := "python " + quoted(manage)
+	if matches(`(?m)^\s*STATIC_ROOT\s*=`, settings) {
+		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: run + " collectstatic --noinput"})
+	}
+	if matches(`DATABASE_URL|dj_database_url|env\.db`, settings) {
+		if found.Release = run + " migrate --noinput"; strings.Contains(settings, "backends.sqlite3") {
+			found.Release = run + " shell -c " + quoted(migrateUnlessSQLite)
+		}
+	}
+	return server
+}
+
+// migrateUnlessSQLite is for settings that name two databases: only Django can tell which they choose.
+const migrateUnlessSQLite = `from django.db import connection; from django.core.management import call_command; ` +
+	`connection.vendor == "sqlite" or call_command("migrate", interactive=False)`
+
+// findPythonApp takes a file that is meant for servers, then an app that some file makes, and only then a factory, whose defaults may be for development.
+func findPythonApp(f *folder) pythonServer {
+	packages := strings.ToLower(f.code(f.glob("*requirements*.txt", "requirements/*", "pyproject.toml", "Pipfile")...))
+	isAsync := matches(`\b(fastapi|starlette|quart|litestar)\b`, packages) && !matches(`\b(flask|bottle)\b`, packages)
+	if object := exportedApp(f.code("wsgi.py")); object != "" && !isAsync {
+		return wsgi("wsgi:" + object)
+	} else if object := exportedApp(f.code("asgi.py")); object != "" {
+		return asgi("asgi:" + object)
+	}
+	usual := f.glob("wsgi.py", "asgi.py", "main.py", "app.py", "server.py", "application.py", "run.py", "streamlit_app.py", "[^.]*/main.py", "[^.]*/app.py", "src/*/main.py", "src/*/app.py", "[^.]*/wsgi.py", "[^.]*/__init__.py")
+	files := slices.DeleteFunc(slices.Concat(usual, f.glob("*.py")), func(file string) bool {
+		return matches(`^((tests?|venv|docs|examples?)/|test_|(tests?|conftest)\.py$)|_test\.py$`, file)
+	})
+	var factory string
+	for _, file := range files {
+		if factory != "" && !slices.Contains(usual, file) {
+			break
+		}
+		source, module := f.code(file), quoted(moduleOf(".", file))
+		if object := madeBy(`FastAPI|Starlette|Quart|Litestar`, source); object != "" {
+			return asgi(module + ":" + object)
+		} else if object := madeBy(`Flask|Bottle|create_app`, source); object != "" && !isAsync {
+			return wsgi(module + ":" + object)
+		} else if matches(`(?m)^def create_app\(`, source) && strings.Contains(source, "Flask(") {
+			factory = cmp.Or(factory, file)
+		} else if factory == "" && matches(`(?m)^import streamlit`, source) {
+			return pythonServer{"Streamlit", "streamlit", "run " + quoted(file) + " --server.port $PORT --server.headless true"}
+		}
+	}
+	if factory == "" {
+		return pythonServer{}
+	}
+	for _, file := range files {
+		if matches(`\bcreate_app\(\s*[^\s)]`, strings.ReplaceAll(f.code(file), "def create_app", "")) {
+			f.fail(file, fmt.Errorf(`it gives create_app settings, which the server may need too: create a Procfile with a line such as "web: gunicorn %s"`, wsgi("MODULE:app").arguments))
+		}
+	}
+	return wsgi(quoted(moduleOf(".", factory) + ":create_app()"))
+}
+
+// madeBy returns the module's first variable that is set by a call of one of the makers, or "".
+func madeBy(makers, source string) string {
+	return find(`(?m)^(\w+)\s*(?::\s*[\w.]+\s*)?=\s*(?:\w+\.)?(?:`+makers+`)\(`, source)
+}
+
+// exportedApp returns the name that servers look for, if the module sets or imports it.
+func exportedApp(source string) string {
+	source, _, _ = strings.Cut(source, "\nif __name__ ==")
+	source = pythonFunction.ReplaceAllString(source, "")
+	for _, name := range []string{"application", "app"} {
+		if matches(`(?m)^\s*(\w+\s*=\s*)*`+name+`\s*(:[^=\n]+)?=[^=]|^\s*from\s+\S+\s+import\s*(\([^)]*|[^(\n]*)\b`+name+`\s*([,)]|$)`, source) {
+			return name
+		}
+	}
+	return ""
+}
+
+var pythonFunction = regexp.MustCompile(`(?m)^(async def|def|class) .*\n(([ \t)].*|\r?)\n)*`)
+
+// moduleOf names the first of the files as Python imports it from dir, or returns "".
+func moduleOf(dir string, files ...string) string {
+	if len(files) == 0 {
+		return ""
+	}
+	name := strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(files[0], dir+"/"), ".py"), "/__init__")
+	return strings.ReplaceAll(name, "/", ".")
+}

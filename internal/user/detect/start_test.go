@@ -1,0 +1,70 @@
+package detect
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// expectation is a part of what describe says of a project.
+type expectation struct {
+	project files
+	want    string
+}
+
+func expect(t *testing.T, shared files, all []expectation) {
+	t.Helper()
+	for _, e := range all {
+		assert.Contains(t, describe(t, Given{}, merged(shared, e.project)), e.want, "%q", e.project)
+	}
+}
+
+func TestAFactoryIsNotStartedWithoutItsSettings(t *testing.T) {
+	expect(t, files{"requirements.txt": "flask\n", "app.py": "def create_app(mode='dev'):\n    app = Flask(__name__)\n"}, []expectation{
+		{nil, "'app:create_app()';"},
+		{files{"wsgi.py": "app = create_app('live')\n"}, " wsgi:app;"},
+		{files{"wsgi.py": "site = create_app('live')\n"}, " wsgi:site;"},
+		{files{"wsgi.py": "app = create_app('live')\napplication = Guard(app)\n"}, " wsgi:application;"},
+		{files{"wsgi.py": "from live import site as application\n", "main.py": "app = create_app()\n"}, " wsgi:application;"},
+		{files{"wsgi.py": "def main():\n    app = 1\n\nif __name__ == '__main__':\n    app = 2\n"}, "'app:create_app()';"},
+		{files{"asgi.py": "app = WsgiToAsgi(create_app('live'))\n"}, "$PORT asgi:app;"},
+		{files{"run.py": "app = create_app('live')\n"}, " run:app;"},
+		{files{"serve.py": "serve(create_app(\n  'live'))\n"}, "error: /serve.py: it gives create_app settings"},
+		{files{"test_app.py": "app = create_app('test')\n"}, "'app:create_app()';"},
+		{files{"requirements.txt": "fastapi\n", "app.py": "app = FastAPI()\n", "wsgi.py": "from app import app\n"}, "$PORT app:app;"},
+	})
+}
+
+var django = files{"requirements.txt": "django\n", "manage.py": "import django\n", "s/wsgi.py": ""}
+
+func TestACommentDecidesNothing(t *testing.T) {
+	next := files{"package.json": `{"dependencies": {"next": "16"}, "scripts": {"build": "next build"}}`}
+	for _, c := range []struct {
+		project             files
+		name, code, comment string
+	}{
+		{next, "next.config.js", "module.exports = {%}", "// output: 'export',\n"},
+		{next, "next.config.ts", "const a = {b: '/x/*', c: /['\"]/, %}", "/* don't\n output: 'export' */"},
+		{django, "s/settings.py", "%A = env['DATABASE_URL']\n", "# 'django.db.backends.sqlite3'\n"},
+		{django, "s/settings.py", "%A = '#' + env['DATABASE_URL']\n", "\"\"\"\nSTATIC_ROOT = 'django.db.backends.sqlite3'\n\"\"\"\n"},
+		{django, "s/settings.py", "A = 1%\n", "# DATABASE_URL"},
+		{files{"app.py": "app = Flask(a)\n"}, "requirements.txt", "flask%\n", " # not fastapi"},
+		{files{"requirements.txt": ""}, "app.py", "%app = Flask(a)\n", "\"\"\"\napi = FastAPI()\n\"\"\"\n"},
+		{files{"config.ru": ""}, "Gemfile", "%gem 'rack'\n", "=begin\ngem 'puma'\nruby '2.7'\n=end\n"},
+		{files{"package.json": `{"packageManager": "yarn@4.9.1"}`, "server.js": ""}, ".yarnrc.yml", "%", "# nodeLinker: node-modules\n# yarnPath: a\n"},
+	} {
+		with := func(comment string) string {
+			return describe(t, Given{}, merged(c.project, files{c.name: strings.Replace(c.code, "%", comment, 1)}))
+		}
+		assert.Equal(t, with(""), with(c.comment), c.comment)
+	}
+	expect(t, next, []expectation{
+		{files{"next.config.js": "a = {b: 'https://c/*', d: /\\/*/, e: `//`, output: 'export'} /* */"}, "static=pages [out]"},
+		{files{"next.config.js.old": "output: 'export'"}, "web=next start;"},
+	})
+}
+
+func TestDjangoIsAskedWhichOfTwoDatabasesItUses(t *testing.T) {
+	expect(t, django, []expectation{{files{"s/settings.py": "A = 'django.db.backends.sqlite3'\nif 'DATABASE_URL' in env: A = b\n"}, `connection.vendor == "sqlite" or call_command("migrate"`}})
+}
