@@ -65,6 +65,8 @@ type Backup struct {
 	RoleSettings map[string]string
 	// SearchPaths are those of the app.Dump, if any.
 	SearchPaths map[string]string
+	// Static says that the app is a site, with no process to start afterwards.
+	Static bool
 	// Notes is told what is skipped.
 	Notes io.Writer
 	// Flush returns once all that was written to the volumes is durable.
@@ -102,7 +104,11 @@ func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 		return errors.Join(fmt.Errorf("nothing was changed: %w", g.blame(err)),
 			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
 	}
-	if err := errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), b.Flush(in.ctx), in.Ensure(ctx, app.Web)); err != nil {
+	err = errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), b.Flush(in.ctx))
+	if !b.Static {
+		err = errors.Join(err, in.Ensure(ctx, app.Web))
+	}
+	if err != nil {
 		return fmt.Errorf("the data is restored, but: %w", err)
 	}
 	return nil

@@ -3,7 +3,6 @@ package known
 // bugs has a row for each script in this folder. When a bug is fixed, delete its script and its row.
 var bugs = []bug{
 	{"backups/endless_grants.py", "grant-fails-backup.md", slow},
-	{"backups/killed_upload_stays.py", "killed-upload-leaves-litter.md", slow},
 	{"backups/neighbour_fails_backups.py", "crowded-node-fails-backups.md", slow},
 	{"cluster/earlier_redis_stays_down.py", "earlier-redis-cannot-replay.md", slow},
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", slow},

@@ -119,3 +119,41 @@ func TestWritesThatACrashLeftWithoutAPointCountAsLag(t *testing.T) {
 	c.Eventually("the node knows what is stored", func() bool { return c.Status("idle").Archive.Point != 0 })
 	require.Positive(t, c.Status("idle").Archive.Lag)
 }
+
+func TestWhatTheStoreLosesIsUploadedAgainOnceStatusIsAsked(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{Nodes: 1})
+	archiveWord(c, "first")
+	c.Sleep("shop")
+	awaitArchived(c, "shop")
+	folders, _ := filepath.Glob(filepath.Join(archive, "*/apps/shop.*"))
+	require.NoError(t, os.Rename(folders[0], filepath.Join(harness.TempDir(t), "gone")))
+	c.Eventually("it is stored again", func() bool {
+		links, _ := filepath.Glob(filepath.Join(folders[0], "*.link"))
+		return c.Status("shop").Archive.Lag == 0 && len(links) > 0
+	})
+	require.Equal(t, "word-first", restoredWords(c, "copy"))
+}
+
+func TestATokenKeepsItsNamesThroughARestoreThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	old, archive := startArchiving(t, harness.Options{Nodes: 1})
+	token := old.Tidewell("tokens", "create", "ci", "--app", "shop,preview")
+	old.Tidewell("fork", "shop", "preview")
+	old.Tidewell("destroy", "preview", "--yes")
+	old.Tidewell("domains", "add", "shop", "shop.example")
+	archiveWord(old, "first")
+	awaitDomains(old, 1)
+	old.Kill()
+
+	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true, NodeFlags: []string{"--archive", archive, "--archive-key-file", keyFile(t, "right")}})
+	killWhileRestoring(c)
+	_, err := c.API(c.Live()).UnarchiveTokens(c.Context(), client.ArchiveSource{}) // as the verb does if another node has died
+	require.NoError(t, err)
+	require.Contains(t, c.Refused("restore-cluster"), "cut short")
+	c.Tidewell("restore-cluster")
+	fork := c.Command("fork", "shop", "preview")
+	fork.Env = append(fork.Env, "TIDEWELL_TOKEN="+token)
+	output, err := fork.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}

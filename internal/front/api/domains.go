@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
@@ -102,9 +103,11 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	failpoint.Hit("domain.listed")
 	for version := directory.Absent; ; {
 		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); err == nil {
+			given := time.Now()
 			err := a.listDomain(ctx, id, host)
 			a.Domains.Added(id, host)
-			return Answer(w, struct{}{}, err)
+			wait.For(r.Context(), route.DomainLease-time.Since(given)) // a node may still go by its last holder
+			return Answer(w, struct{}{}, errors.Join(err, r.Context().Err()))
 		} else if !errors.Is(err, directory.ErrConflict) {
 			return err
 		}

@@ -19,7 +19,7 @@ import (
 
 const (
 	// DomainLease is how long a quorum's word on a domain is used, counted from when it was asked for.
-	// A removal waits that long before it is reported. It also outlasts the time for which a deposed home hands requests to its app.
+	// An add or a removal waits that long before it is reported. It also outlasts the time for which a deposed home hands requests to its app.
 	DomainLease = time.Second
 	// domainReadTimeout outlasts the requests that wait for the read.
 	domainReadTimeout = 5 * time.Second

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/bucket"
 )
@@ -128,4 +129,28 @@ func TestNoEarlierPointStandsInForALostLink(t *testing.T) {
 	asked, err := a.lineage.linkTo(ctx, "shop.a", 1)
 	require.NoError(t, err)
 	require.Equal(t, first.place, asked.place)
+}
+
+func TestAWeeklyScrubFindsDamageAnywhereInAChain(t *testing.T) {
+	due, start := 0, time.Now()
+	for at := start; at.Sub(start) < 3*scrubEvery; at = at.Add(time.Hour) {
+		if scrubIsDue("shop.a", at, at.Add(time.Hour)) {
+			due++
+		}
+	}
+	require.Equal(t, 3, due)
+
+	dir, ctx := t.TempDir(), t.Context()
+	store, err := bucket.Open(dir, "key")
+	require.NoError(t, err)
+	a := &Archiver{Options: Options{Stacks: &stack.Manager{}}, lineage: Lineage{store, "own"}}
+	first := link{place: place{Point: 1, First: 1}}
+	second := link{place: place{Point: 2, From: 1, First: 1}, Previous: first.place}
+	for _, l := range []link{first, second} {
+		require.NoError(t, a.lineage.save(ctx, a.lineage.pathOf("shop.a", l.place)+dataSuffix, "blocks"))
+		require.NoError(t, a.saveLink(ctx, "shop.a", l))
+	}
+	require.NoError(t, a.scrub(ctx, "shop.a", second))
+	require.NoError(t, os.Truncate(filepath.Join(dir, a.lineage.pathOf("shop.a", first.place)+dataSuffix), 170))
+	require.ErrorIs(t, a.scrub(ctx, "shop.a", second), bucket.ErrDamaged)
 }

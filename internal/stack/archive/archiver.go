@@ -66,6 +66,7 @@ type progress struct {
 	due, dueAgain time.Time
 	failure       error
 	lacks         unpointed
+	doubted       bool // the store is to be asked again
 }
 
 // New returns an Archiver that takes notes until it runs.
@@ -180,7 +181,11 @@ func (a *Archiver) work(ctx context.Context) {
 			p, err = progress{}, nil
 		} else if err == nil {
 			p.lacks = a.makeLatePoint(ctx, id, state, p.lacks)
-			p.head, err = a.upload(ctx, id, p.head)
+			began := time.Now()
+			if p.head, err = a.upload(ctx, id, p.head); err == nil && !p.swept && p.point().ID != 0 {
+				a.sweep(ctx, a.lineage.folderOf(id), began)
+				p.swept = true
+			}
 		}
 		if a.finish(id, p.head, p.lacks, err); err != nil {
 			wait.For(ctx, retryPause)
@@ -195,8 +200,11 @@ func (a *Archiver) take() (id app.ID, _ progress, found bool) {
 		return "", progress{}, false
 	}
 	id, a.queue = a.queue[0], a.queue[1:]
-	a.stacks[id].dueAgain = time.Time{}
-	return id, *a.stacks[id], true
+	p := a.stacks[id]
+	if p.dueAgain = (time.Time{}); p.doubted {
+		p.listed, p.doubted = time.Time{}, false
+	}
+	return id, *p, true
 }
 
 func (a *Archiver) finish(id app.ID, last head, lacks unpointed, err error) {
@@ -235,7 +243,7 @@ func (a *Archiver) Lag() (lag time.Duration) {
 	return lag
 }
 
-// Status is what this node knows, without asking the store.
+// Status is what this node knows. It has the store asked again, but does not wait for that.
 func (a *Archiver) Status(id app.ID) (status app.Archived) {
 	active := a.Stacks.Active(id)
 	state, err := a.Stacks.Peek(id)
@@ -247,7 +255,10 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 	var stored ledger.Point
 	var lacks unpointed
 	if p := a.stacks[id]; p != nil {
-		stored, lacks = p.point(), p.lacks
+		if stored, lacks = p.point(), p.lacks; p.due.IsZero() && time.Since(p.listed) > lookEvery {
+			p.due, p.doubted = time.Now(), true
+			a.enqueue(id)
+		}
 		if err := cmp.Or(p.failure, lacks.refusal); err != nil {
 			status.Failure = err.Error()
 		}

@@ -188,6 +188,12 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	if err != nil {
 		return Roster{}, err
 	}
+	if a.savedRoster.UnixMS/oldChainsStay.Milliseconds() != roster.UnixMS/oldChainsStay.Milliseconds() { // at first, and then daily
+		a.sweep(ctx, a.lineage.Name, now.Add(-oldChainsStay))
+		if err := a.lineage.save(ctx, path.Join(a.lineage.Name, "key-check"), true); err != nil {
+			return Roster{}, err
+		}
+	}
 	a.savedRoster = roster
 	return roster, a.lineage.save(ctx, a.lineage.rosterPath(), roster)
 }

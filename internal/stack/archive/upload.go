@@ -24,6 +24,10 @@ const (
 type head struct {
 	link
 	listed time.Time
+	// looked is when a scrub was last found not to be due, or was done. damaged names a chain in which one has found damage.
+	looked  time.Time
+	damaged uint64
+	swept   bool
 }
 
 // upload brings the archive to the stack's newest point. It returns the head that it knows of, even with an error.
@@ -41,7 +45,16 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	if err != nil {
 		return last, err
 	}
-	if last = (head{found, time.Now()}); !whole {
+	now := time.Now()
+	scrubs := whole && scrubIsDue(id, last.looked, now)
+	if scrubs {
+		if err := a.scrub(ctx, id, found); isLost(err) {
+			last.damaged = found.place.First
+		} else if err != nil {
+			return last, err
+		}
+	}
+	if last.link, last.listed, last.looked = found, now, now; !whole || found.place.First == last.damaged {
 		last.link = link{place: found.place} // so a new chain begins
 	}
 	state, stored := hint.State, last.point()
@@ -54,7 +67,7 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	next.Continues, next.Nonce, next.Checked = continuedBy(next, found, state), state.Nonce, true
 	isNew := isAfter(next.point(), stored)
 	if isNew || stored.ID != 0 && next.point() == stored {
-		err = a.uploadFiles(ctx, next.Release.Bundle, a.Stacks.Replicas(id), isNew || !found.Checked)
+		err = a.uploadFiles(ctx, next.Release.Bundle, a.Stacks.Replicas(id), isNew || scrubs || !found.Checked)
 	}
 	if err != nil || !isNew {
 		return last, err

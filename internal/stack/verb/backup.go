@@ -116,7 +116,7 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 	v.SetQuota(host.RestoreRoom * limit)
 	defer v.SetQuota(limit)
 	backup.Notes, backup.Flush = v.Gated(ctx, backup.Notes), v.Flush
-	backup.KeepTimes = keepingTimes(v)
+	backup.KeepTimes, backup.Static = keepingTimes(v), current.Static != ""
 	backup.CheckSize = func() error {
 		after, err := usedBytes(v)
 		for part := range after {

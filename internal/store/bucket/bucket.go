@@ -4,6 +4,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,12 @@ type Entry struct {
 }
 
 type store interface {
-	put(ctx context.Context, name string, content io.Reader) error
+	// put calls sent whenever it gets on with content that it has read earlier.
+	put(ctx context.Context, name string, content io.Reader, sent func()) error
 	get(ctx context.Context, name string) (io.ReadCloser, error)
 	list(ctx context.Context, folder string) ([]Entry, error)
 	remove(ctx context.Context, name string) error
+	sweep(ctx context.Context, folder string, before time.Time) error
 }
 
 // Bucket is safe for concurrent use.
@@ -76,10 +79,12 @@ func (b *Bucket) Write(ctx context.Context, name string, fill func(io.Writer) er
 		defer close(filled)
 		w.CloseWithError(b.encode(w, fill))
 	}()
-	err := b.store.put(ctx, name, content)
+	ctx, dog, stop := watch(ctx)
+	defer stop()
+	err := b.store.put(ctx, name, hookedReader{content, dog.pause, dog.restart}, dog.restart)
 	_ = content.Close()
 	if <-filled; err != nil {
-		return fmt.Errorf("write %s to the archive: %w", name, err)
+		return fmt.Errorf("write %s to the archive: %w", name, cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
 }
@@ -101,13 +106,9 @@ func (b *Bucket) encode(w io.Writer, fill func(io.Writer) error) error {
 
 // Read passes an object to use, and succeeds only if all of it is whole.
 func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) error) error {
-	content, err := b.store.get(ctx, name)
-	if err == nil {
-		defer content.Close()
-		source := &watched{Reader: content}
-		if err = b.decode(source, use); source.err != nil {
-			err = source.err
-		}
+	err := b.read(ctx, name, func(opened io.Reader) error { return unpack(opened, use) })
+	if err == ErrWrongKey { //nolint:errorlint // a wrapped one is about another object, which use has read
+		err = b.whyLocked(ctx, name)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s from the archive: %w", name, err)
@@ -115,22 +116,43 @@ func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) erro
 	return nil
 }
 
-// Find is Read without the content, so it notices no damage.
-func (b *Bucket) Find(ctx context.Context, name string) error {
+// read passes an object to use once it is decrypted.
+func (b *Bucket) read(ctx context.Context, name string, use func(io.Reader) error) error {
+	ctx, dog, stop := watch(ctx)
+	defer stop()
 	content, err := b.store.get(ctx, name)
 	if err != nil {
-		return fmt.Errorf("find %s in the archive: %w", name, err)
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer content.Close()
+	defer context.AfterFunc(ctx, func() { _ = content.Close() })()
+	source := &watched{Reader: hookedReader{content, dog.restart, dog.pause}}
+	opened, err := age.Decrypt(source, b.open)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		err = ErrWrongKey
+	} else if err != nil {
+		err = ErrDamaged
+	} else {
+		err = use(opened)
+	}
+	if source.err != nil {
+		return cmp.Or(context.Cause(ctx), source.err)
+	}
+	return err
+}
+
+// Find is Read without the content, so it notices no damage.
+func (b *Bucket) Find(ctx context.Context, name string) error {
+	ctx, _, stop := watch(ctx)
+	defer stop()
+	content, err := b.store.get(ctx, name)
+	if err != nil {
+		return fmt.Errorf("find %s in the archive: %w", name, cmp.Or(context.Cause(ctx), err))
 	}
 	return content.Close()
 }
 
-func (b *Bucket) decode(content io.Reader, use func(io.Reader) error) error {
-	opened, err := age.Decrypt(content, b.open)
-	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
-		return ErrWrongKey
-	} else if err != nil {
-		return ErrDamaged
-	}
+func unpack(opened io.Reader, use func(io.Reader) error) error {
 	unpacked, err := zstd.NewReader(opened, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
@@ -162,12 +184,25 @@ func (w *watched) Read(p []byte) (int, error) {
 
 // List returns what is directly in a folder. The top is "".
 func (b *Bucket) List(ctx context.Context, folder string) ([]Entry, error) {
+	ctx, _, stop := watch(ctx)
+	defer stop()
 	entries, err := b.store.list(ctx, folder)
 	if err != nil {
-		return nil, fmt.Errorf("list the archive: %w", err)
+		return nil, fmt.Errorf("list the archive: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	return entries, nil
 }
 
 // Remove can be repeated.
-func (b *Bucket) Remove(ctx context.Context, name string) error { return b.store.remove(ctx, name) }
+func (b *Bucket) Remove(ctx context.Context, name string) error {
+	ctx, _, stop := watch(ctx)
+	defer stop()
+	return b.store.remove(ctx, name)
+}
+
+// Sweep removes the unfinished uploads from before a time, anywhere beneath a folder. One that is still under way then fails.
+func (b *Bucket) Sweep(ctx context.Context, folder string, before time.Time) error {
+	ctx, _, stop := watch(ctx)
+	defer stop()
+	return b.store.sweep(ctx, folder, before)
+}

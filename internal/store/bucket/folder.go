@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -20,7 +21,7 @@ type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
-func (f folder) put(_ context.Context, name string, content io.Reader) error {
+func (f folder) put(_ context.Context, name string, content io.Reader, _ func()) error {
 	dir := filepath.Dir(f.path(name))
 	if _, err := os.Stat(string(f)); err != nil {
 		return err
@@ -72,3 +73,15 @@ func (f folder) list(_ context.Context, name string) (entries []Entry, _ error) 
 }
 
 func (f folder) remove(_ context.Context, name string) error { return os.RemoveAll(f.path(name)) }
+
+func (f folder) sweep(_ context.Context, name string, before time.Time) error {
+	return filepath.Walk(f.path(name), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && strings.HasPrefix(info.Name(), ".") && info.ModTime().Before(before) {
+			err = os.Remove(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}

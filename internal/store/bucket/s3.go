@@ -4,18 +4,24 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// An object of up to smallBytes takes one request. A larger one is held in memory a part at a time, and may have 10,000.
-const smallBytes, partBytes = 1 << 20, 16 << 20
+// An object of up to smallBytes takes one request. A larger one is held in memory a part at a time.
+const smallBytes, firstPartBytes, mostParts = 1 << 20, 16 << 20, 10_000
+
+// partBytes grows with the object, whose size is not known ahead, so that the parts reach S3's limit of 5 TB.
+func partBytes(number int) int64 { return min(int64(firstPartBytes)<<(number/1000), 1<<30) }
 
 type s3 struct {
 	client         *minio.Client
@@ -38,18 +44,73 @@ func openS3(location string) (store, error) {
 	return s3{client, where.Host, strings.Trim(where.Path, "/")}, err
 }
 
-func (s s3) put(ctx context.Context, name string, content io.Reader) error {
+// put sends a checksum with each request, without which a bucket with Object Lock takes none.
+func (s s3) put(ctx context.Context, name string, content io.Reader, sent func()) error {
+	core, key := minio.Core{Client: s.client}, path.Join(s.prefix, name)
 	start, err := io.ReadAll(io.LimitReader(content, smallBytes))
 	if err != nil {
 		return err
+	} else if len(start) < smallBytes {
+		_, err = core.PutObject(ctx, s.bucket, key, body{bytes.NewReader(start), sent}, int64(len(start)), checksum(start), "", minio.PutObjectOptions{})
+		return err
 	}
-	var whole io.Reader = bytes.NewReader(start)
-	size := int64(len(start))
-	if size == smallBytes {
-		whole, size = io.MultiReader(whole, content), -1
+	upload, err := core.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
+	if err != nil {
+		return err
 	}
-	_, err = s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), whole, size, minio.PutObjectOptions{PartSize: partBytes})
+	parts, err := s.putParts(ctx, key, upload, io.MultiReader(bytes.NewReader(start), content), sent)
+	if err == nil {
+		_, err = core.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, minio.PutObjectOptions{})
+	}
+	if err != nil {
+		_ = core.AbortMultipartUpload(ctx, s.bucket, key, upload) // or else a sweep does
+	}
 	return err
+}
+
+func (s s3) putParts(ctx context.Context, key, upload string, content io.Reader, sent func()) (parts []minio.CompletePart, _ error) {
+	var part bytes.Buffer
+	for number := 1; ; number++ {
+		part.Reset()
+		size, err := part.ReadFrom(io.LimitReader(content, partBytes(number)))
+		if err != nil || size == 0 {
+			return parts, err
+		} else if number > mostParts {
+			return nil, errors.New("an object can have 5 TB")
+		}
+		stored, err := minio.Core{Client: s.client}.PutObjectPart(ctx, s.bucket, key, upload, number,
+			body{bytes.NewReader(part.Bytes()), sent}, size, minio.PutObjectPartOptions{Md5Base64: checksum(part.Bytes())})
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, minio.CompletePart{PartNumber: number, ETag: stored.ETag})
+	}
+}
+
+func checksum(content []byte) string {
+	sum := md5.Sum(content)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// body is a request's. It can seek, so that the request can be repeated.
+type body struct {
+	io.ReadSeeker
+	sent func()
+}
+
+func (b body) Read(p []byte) (int, error) {
+	b.sent()
+	return b.ReadSeeker.Read(p)
+}
+
+func (s s3) sweep(ctx context.Context, folder string, before time.Time) (failures error) {
+	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, path.Join(s.prefix, folder)+"/", true) {
+		if upload.Err == nil && !upload.Initiated.IsZero() && upload.Initiated.Before(before) {
+			upload.Err = minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
+		}
+		failures = errors.Join(failures, upload.Err)
+	}
+	return failures
 }
 
 func (s s3) get(ctx context.Context, name string) (io.ReadCloser, error) {

@@ -79,7 +79,6 @@ func (v *restoreClusterVerb) Run(ctx context.Context, api *client.Client) error 
 
 func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, source client.ArchiveSource, archived client.ArchivedApp) error {
 	name := cmp.Or(v.As, archived.ID.Name())
-	var err error
 	if archived.Survives {
 		fmt.Println(name, "is still here, and was left as it is")
 	} else if point, err := api.Unarchive(ctx, name, client.Unarchive{ArchiveSource: source, ID: archived.ID, Point: v.Point}); err != nil {
@@ -89,12 +88,17 @@ func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, so
 	} else {
 		fmt.Printf("%s is back, as of %s\n", name, point.Time.Format(pointTime))
 	}
-	for _, host := range archived.Domains {
-		if v.As == "" {
-			err = errors.Join(err, api.AddDomain(ctx, name, host))
-		}
+	if v.As != "" {
+		return nil
 	}
-	return err
+	failures := make([]error, len(archived.Domains))
+	var adds errgroup.Group // each takes a second
+	adds.SetLimit(restoresAtOnce)
+	for i, host := range archived.Domains {
+		adds.Go(func() error { failures[i] = api.AddDomain(ctx, name, host); return nil })
+	}
+	_ = adds.Wait()
+	return errors.Join(failures...)
 }
 
 func restoreTokens(ctx context.Context, api *client.Client, source client.ArchiveSource, lost []string) error {

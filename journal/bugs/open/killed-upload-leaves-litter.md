@@ -1,11 +1,15 @@
-# A node that is killed in an upload leaves the unfinished object in the archive.
+# A node that was killed in an upload left the unfinished object in the archive.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
-**Found by** [the archive's tester](../../runs/breaking-archive.md), a model, in a folder. By reading, S3 keeps the parts of an object of over 1 MiB.
+**Found by** [the archive's tester](../../runs/breaking-archive.md), a model, in a folder.
 
-**How it shows.** It takes room, and no restore reads it. In a folder its name begins with a dot, and it can be deleted once it is a day old. In S3, a lifecycle rule that aborts incomplete multipart uploads removes it.
+**How it showed.** The part took room for good.
 
-**Cause.** Only the uploader cleans up after a failure, and listings leave such objects out.
+**Cause.** Only the uploader cleaned up after a failure, and listings leave such objects out.
 
-**Test.** `backups/killed_upload_stays.py` in `test/known`, expected to fail. It uses a folder, not S3.
+**Fix.** After its first upload of an app, a node removes that app's older unfinished ones. The roster's writer removes, daily, any that is a day old.
+
+**Cost.** In S3 the keys need the right to list and abort multipart uploads. Without it the node logs a warning.
+
+**Test.** `TestASweepRemovesOnlyUnfinishedUploads`.
