@@ -191,17 +191,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [cramped-learner-spins](bugs/open/cramped-learner-spins.md) | C | A new replica that lacks room is tried every second for ever. | open |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
-| [damage-looks-like-wrong-key](bugs/open/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object is reported as a wrong key, and can stop a whole restore. | open |
 | [earlier-redis-cannot-replay](bugs/open/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | open |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |
 | [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
-| [hung-upload-holds-on](bugs/open/hung-upload-holds-on.md) | C | An upload to the archive that hangs is given up only after 6 hours. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
-| [killed-upload-leaves-litter](bugs/open/killed-upload-leaves-litter.md) | C | A node that is killed in an upload leaves the unfinished object in the archive. | open |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | open |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
@@ -247,6 +244,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [backup-follows-app-settings](bugs/fixed/backup-follows-app-settings.md) | A14 | A backup that was "saved" restored other characters, other generated values or an unfilled view | fixed |
 | [any-exit-gave-redis-file-up](bugs/fixed/any-exit-gave-redis-file-up.md) | A | `deploy --redis volatile` threw away a file that loads | fixed |
 | [app-founded-again](bugs/fixed/app-founded-again.md) | A | An app that had no quorum could be founded again, empty, under its own ID. | fixed |
+| [archive-damage-shows-late](bugs/fixed/archive-damage-shows-late.md) | A | Damage in the archive showed only at a restore, and a lost object only after an hour. | fixed |
 | [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
 | [archive-forgets-what-was-lost](bugs/fixed/archive-forgets-what-was-lost.md) | A | After `recover`, the archive forgot the apps, domains and tokens that were lost | fixed |
 | [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
@@ -372,6 +370,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [upload-names-memory](bugs/fixed/upload-names-memory.md) | B14 | A small upload with very long names can exhaust a node's memory. | fixed |
 | [drained-never-renewed](bugs/fixed/drained-never-renewed.md) | B15 | A sleeping stack that a drain has moved misses package updates, and `ls` does not say so. | fixed |
 | [postgres-mixed-modules](bugs/fixed/postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server. | fixed |
+| [added-domain-leads-elsewhere](bugs/fixed/added-domain-leads-elsewhere.md) | B | After `domains add`, visitors got 404 or the former app. | fixed |
 | [archive-called-current](bugs/fixed/archive-called-current.md) | B | The archive called apps current that a restore gave back wrong, or not at all | fixed |
 | [broken-release-replaces-stopped-app](bugs/fixed/broken-release-replaces-stopped-app.md) | B | A release with a broken front page replaced a working one that was stopped. | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
@@ -414,6 +413,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
 | [site-answers-depend-on-node](bugs/fixed/site-answers-depend-on-node.md) | B | A site's types and 404s depended on the state of its node. | fixed |
+| [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
@@ -514,6 +514,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
+| [damage-looks-like-wrong-key](bugs/fixed/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object was reported as a wrong key. | fixed |
 | [dashboard-moves-selection](bugs/fixed/dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | fixed |
 | [deleted-data-keeps-room](bugs/fixed/deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | fixed |
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
@@ -529,8 +530,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
+| [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
+| [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
+| [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
@@ -545,6 +549,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
+| [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
 | [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |

@@ -36,9 +36,9 @@ The tester was a model that had written none of the code. The machine was overlo
 
 A second reader, a model, went through these. None loses data or gives a wrong answer, but beside the last lay [one that did](../bugs/fixed/namesake-stands-in.md).
 
-- [An upload that hangs](../bugs/open/hung-upload-holds-on.md) is waited for too long, and a roster's is not counted as lag meanwhile.
-- [A kill in an upload leaves its part behind](../bugs/open/killed-upload-leaves-litter.md).
-- [Damage in an object's first hundred bytes](../bugs/open/damage-looks-like-wrong-key.md) is reported as a wrong key.
+- [An upload that hangs](../bugs/fixed/hung-upload-holds-on.md) is waited for too long, and a roster's is not counted as lag meanwhile.
+- [A kill in an upload leaves its part behind](../bugs/fixed/killed-upload-leaves-litter.md).
+- [Damage in an object's first hundred bytes](../bugs/fixed/damage-looks-like-wrong-key.md) is reported as a wrong key.
 - By design, `--app` reaches only the last app of a name, and only the newest of its histories.
 
 **Not tried:** two uploaders across a partition, a fetched runtime or an image, power loss, the real loss of a shard, a fork on a full disk, and mixed releases.
