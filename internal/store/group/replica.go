@@ -111,13 +111,20 @@ func (r *replica) run(call func(*core.Core)) bool {
 	return true
 }
 
-// advance keeps a broken invariant in one group's Raft from ending every stack on the node.
+// contain, when deferred, keeps a broken invariant in one group from ending every stack on the node.
+func contain(err *error) {
+	if broken := recover(); broken != nil {
+		*err = fmt.Errorf("broken invariant: %v\n%s", broken, debug.Stack())
+	}
+}
+
+func applyContained(machine Machine, index uint64, record []byte) (verdict any, err error) {
+	defer contain(&err)
+	return machine.Apply(index, record)
+}
+
 func (r *replica) advance(now time.Time, call func(*core.Core)) (err error) {
-	defer func() {
-		if broken := recover(); broken != nil {
-			err = fmt.Errorf("broken invariant: %v\n%s", broken, debug.Stack())
-		}
-	}()
+	defer contain(&err)
 	r.core.At(now)
 	call(r.core)
 	return r.core.Advance()
@@ -203,7 +210,7 @@ func (r *replica) apply(records []core.Record) {
 	var err error
 	for i := 0; i < len(records) && err == nil && r.ctx.Err() == nil; i++ {
 		if record := &records[i]; record.Index > r.machine.Applied() {
-			if record.Verdict, err = r.machine.Apply(record.Index, record.Data); err != nil {
+			if record.Verdict, err = applyContained(r.machine, record.Index, record.Data); err != nil {
 				err = fmt.Errorf("apply record %d: %w", record.Index, err)
 			}
 		}

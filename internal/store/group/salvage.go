@@ -120,7 +120,7 @@ func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64, de
 	}
 	for _, entry := range log.Entries {
 		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 && entry.GetIndex() > machine.Applied() {
-			if _, err := machine.Apply(entry.GetIndex(), entry.GetData()); err != nil {
+			if _, err := applyContained(machine, entry.GetIndex(), entry.GetData()); err != nil {
 				return 0, fmt.Errorf("apply record %d: %w", entry.GetIndex(), err)
 			}
 		}

@@ -83,8 +83,14 @@ func lastIndex(items []Item) uint64 {
 // Applied implements group.Machine.
 func (l *List) Applied() uint64 { return lastIndex(l.Items()) }
 
+// Poison is a record that a List panics at.
+const Poison = "a poisoned record"
+
 // Apply implements group.Machine.
 func (l *List) Apply(index uint64, record []byte) (any, error) {
+	if string(record) == Poison {
+		panic(Poison)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.items = append(l.items, Item{index, record})
