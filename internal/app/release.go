@@ -16,6 +16,8 @@ type Release struct {
 	Version int       `cbor:"1,keyasint" json:"version"`
 	Created time.Time `cbor:"2,keyasint" json:"created"`
 	Note    string    `cbor:"3,keyasint,omitempty" json:"note"`
+	// Nonce tells apart two releases that were given one version within a second, of which only one is recorded.
+	Nonce uint32 `cbor:"170,keyasint,omitempty" json:"nonce,omitempty" level:"6,optional"`
 	// Untried says that it was recorded without being run.
 	Untried bool `cbor:"110,keyasint,omitempty" json:"-" level:"5,optional"`
 

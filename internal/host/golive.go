@@ -89,7 +89,7 @@ func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, serve
 		return service.Crashes, nil
 	} else if err != nil {
 		return 0, fmt.Errorf("try the current release: %w", err)
-	} else if current.Static != "" {
+	} else if current.Static != "" || c.trial != nil && len(c.release.Migrate) > 0 { // its own files would undo what the migration wrote
 		return service.Serves, nil
 	}
 	earlier := c.in.webProgram(current, dir, server.Port)

@@ -20,15 +20,16 @@ var errFoldersInUse = errors.New("the release changes the files of a persisted f
 
 // folderTrial gives the volume to a candidate whose files are in a persisted folder, so that its failure undoes nobody else's write.
 type folderTrial struct {
-	release app.Release
-	decided chan struct{}
+	release   app.Release
+	liveFiles string
+	decided   chan struct{}
 }
 
 func (in *Instance) isOnTrial(release app.Release) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	t := in.folderTrial
-	return t != nil && t.release.Version == release.Version && t.release.Created.Equal(release.Created)
+	return t != nil && t.release.Stamp() == release.Stamp()
 }
 
 // lockFolders keeps new programs from the app's volume until unlock is called. All but the candidate's wait for a trial.
@@ -111,6 +112,7 @@ func (p *process) furnishFolders(ctx context.Context) error {
 	}
 	defer root.Close()
 	job.UID, job.Standing, job.Alone = in.uid, p.standing(), in.hasNoFolderUsers()
+	in.tellOfLive(&job)
 	if err = job.Run(ctx, root, p.output.File); errors.Is(err, furnish.ErrNotAlone) { // as after a deploy with --no-start
 		if err := errors.Join(in.awaitOldVersions(ctx, 0), in.awaitCommands(ctx, p.output.File)); err != nil {
 			return err
@@ -122,6 +124,29 @@ func (p *process) furnishFolders(ctx context.Context) error {
 		return err
 	}
 	return p.showPersisted()
+}
+
+func (in *Instance) tellOfLive(job *furnish.Job) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if t := in.folderTrial; t != nil && t.release.Version == 1 {
+		return
+	} else if t != nil {
+		job.LiveFiles = t.liveFiles
+	}
+	job.Live = in.release.Bundle
+}
+
+// liveFiles returns the current release's folder, if it is at hand and laid out as the candidate's.
+// Without it, a folder of format 5 that is in doubt counts as the app's.
+func (c *Candidate) liveFiles(ctx context.Context) string {
+	c.in.mu.Lock()
+	isAlike := c.in.release.OwnRoot == c.release.OwnRoot
+	c.in.mu.Unlock()
+	if dir, err := c.in.findBundle(ctx); err == nil && isAlike {
+		return dir
+	}
+	return ""
 }
 
 func (p *process) standing() furnish.Standing {
@@ -151,9 +176,10 @@ func (c *Candidate) prepareFolders(ctx context.Context, n *network, out io.Write
 	} else if err := c.stopFirst(ctx, n, out, "The release changes the files of a persisted folder, so the current version"); err != nil {
 		return err
 	}
+	liveFiles := c.liveFiles(ctx)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	c.trial = &folderTrial{release: c.release, decided: make(chan struct{})}
+	c.trial = &folderTrial{release: c.release, liveFiles: liveFiles, decided: make(chan struct{})}
 	in.folderTrial = c.trial
 	return nil
 }
@@ -189,5 +215,8 @@ func (c *Candidate) followOnVolume(ctx context.Context, standing furnish.Standin
 		return fmt.Errorf("mount volume: %w", err)
 	}
 	job.UID, job.Standing, job.Alone = in.uid, standing, c.trial != nil && in.hasNoFolderUsers()
+	if in.tellOfLive(&job); standing == furnish.OnTrial {
+		job.LiveFiles = c.liveFiles(ctx)
+	}
 	return job.RunOnVolume(ctx, dir, out)
 }

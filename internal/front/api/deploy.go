@@ -113,7 +113,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 			if err := a.peers.Ping(call.Context(), a.peers.FirstHop(call.entry)); err != nil {
 				return fmt.Errorf("lost the node that was called, so the release was not recorded: %w", err)
 			}
-			return events.Announce(client.Recording{CreatedUnix: next.Created.Unix(), IfRecorded: client.End{Version: next.Version, URL: a.url(call)}})
+			return events.Announce(client.Recording{CreatedUnix: next.Created.Unix(), Nonce: next.Nonce, IfRecorded: client.End{Version: next.Version, URL: a.url(call)}})
 		}
 		deploy := func() (app.Release, error) {
 			return verb.Deploy(call.Context(), a.Stacks, call.id, func(current app.Release) (app.Release, error) {

@@ -3,6 +3,7 @@ package furnish
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -91,4 +92,20 @@ func copyFile(to *os.Root, toName string, from *os.Root, fromName string, info f
 	}
 	_, err = io.Copy(copied, source)
 	return cmp.Or(err, copied.Close(), to.Chtimes(toName, info.ModTime(), info.ModTime()))
+}
+
+const blockBytes = 4096
+
+// needRoom fails before a copy would fill the volume of a version that serves.
+func needRoom(data *os.Root, bytes int64, folder string) error {
+	top, err := data.Open(".")
+	if err != nil {
+		return err
+	}
+	defer top.Close()
+	var volume syscall.Statfs_t
+	if err := syscall.Fstatfs(int(top.Fd()), &volume); err != nil || int64(volume.Bavail)*volume.Bsize > bytes {
+		return err
+	}
+	return fmt.Errorf("the release's files for %s take %d MiB, so leave them out or raise --disk: %w", folder, bytes>>20+1, syscall.ENOSPC)
 }

@@ -99,8 +99,12 @@ func (f *follower) followIn(folder string) error {
 
 // eachShipped visits what the release has in a folder, but for the files by which git keeps an empty one.
 func (f *follower) eachShipped(folder string, visit func(from, below string, info fs.FileInfo) error) error {
+	return f.eachIn(f.files, folder, visit)
+}
+
+func (f *follower) eachIn(files *os.Root, folder string, visit func(from, below string, info fs.FileInfo) error) error {
 	top := app.InBundle(folder, f.OwnRoot)
-	return walk(f.files, top, "", func(below string, info fs.FileInfo) error {
+	return walk(files, top, "", func(below string, info fs.FileInfo) error {
 		if name := info.Name(); !info.IsDir() && (name == ".gitignore" || info.Size() == 0 && (name == ".keep" || name == ".gitkeep")) {
 			return nil
 		}
@@ -154,11 +158,11 @@ func isAppsDoing(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
 }
 
-// adopt makes a stock of files that format 5 has brought. It fails with errWritten if the app has removed one of the release's,
-// or if the release lacks one of them: those were brought along for good.
+// adopt makes a stock of files that format 5 has brought. It fails with errWritten if the app has removed one of the live release's,
+// or if that lacks one of them: those were brought along for good.
 func (f *follower) adopt(folder string, present tree) error {
 	unmatched := present.files()
-	err := f.eachShipped(folder, func(_, below string, info fs.FileInfo) error {
+	err := f.eachIn(cmp.Or(f.liveFiles, f.files), folder, func(_, below string, info fs.FileInfo) error {
 		_, wasBrought := f.Brought[digestOf(folder+below)]
 		if _, isThere := present[keyOf(folder+below)]; wasBrought && !isThere {
 			return errWritten
@@ -176,6 +180,8 @@ func (f *follower) adopt(folder string, present tree) error {
 // putAside copies the release's new and changed files to asideDir, unless the app has the same.
 func (f *follower) putAside(folder string, shipped tree) error {
 	var names []string
+	var copies []func() error
+	var bytes int64
 	err := f.eachShipped(folder, func(from, below string, info fs.FileInfo) error {
 		if info.IsDir() {
 			return nil
@@ -187,13 +193,18 @@ func (f *follower) putAside(folder string, shipped tree) error {
 		if next == last && !isAside || f.holds(placeOf(folder)+below, next) {
 			return nil
 		}
-		if names = append(names, name); isAside {
-			return nil
-		} else if err := clearWay(f.data, aside); err != nil {
-			return err
+		if names = append(names, name); !isAside {
+			bytes += info.Size() + blockBytes
+			copies = append(copies, func() error { return cmp.Or(clearWay(f.data, aside), copyFile(f.data, aside, f.files, from, info)) })
 		}
-		return copyFile(f.data, aside, f.files, from, info)
+		return nil
 	})
+	if err == nil && bytes > 0 {
+		err = needRoom(f.data, bytes, folder)
+	}
+	for i := 0; i < len(copies) && err == nil; i++ {
+		err = copies[i]()
+	}
 	if err == nil && len(names) > 0 {
 		fmt.Fprintf(f.notices, "The app has written in %s, so no release changes it. Putting %s of the release's in %s.\n", folder, some(names), asideDir)
 	}

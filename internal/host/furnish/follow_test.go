@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -251,4 +252,43 @@ func TestScratchAndAWorkingFolderAreMadeForEachStart(t *testing.T) {
 
 	require.NoError(t, os.Truncate(files.Name()+"/var/cache/a", maxScratchBytes+1))
 	require.ErrorContains(t, job.do(files, data, newRoot(t), nil), "over 64 MiB in /var/cache")
+}
+
+func TestATrialThatWasNeverRecordedIsUndoneWhateverItWrote(t *testing.T) {
+	for live, want := range map[string]string{"v1": "a=1", "v3": "a=2 log=x"} {
+		data := newRoot(t)
+		deploy(t, data, "a=1")
+		_, err := run(t, data, "a=2", Job{Standing: OnTrial, Alone: true, Live: "v1"})
+		require.NoError(t, err)
+		edit(t, data, persisted, "log=x")
+		_, err = run(t, data, "a=1", Job{Standing: Current, Alone: true, Live: live})
+		require.NoError(t, err)
+		require.Equal(t, want, contents(data, persisted))
+	}
+}
+
+func TestAnUnwrittenFolderOfFormat5FollowsAReleaseThatDropsAFile(t *testing.T) {
+	for live, want := range map[string]string{"a=1 b=1": "a=2", "a=1": "a=1 b=1"} {
+		data, files, one := newRoot(t), newRoot(t), fmt.Sprintf(`{"Size":1,"Digest":"%x"}`, sha256.Sum256([]byte("1")))
+		edit(t, files, "up", live)
+		edit(t, data, persisted, "a=1 b=1")
+		edit(t, data, ".persisted", fmt.Sprintf(`.record.json={"Merged":"v1","Brought":{%q:%s,%q:%[2]s}}`, digestOf("/app/up/a"), one, digestOf("/app/up/b")))
+		_, err := run(t, data, "a=2", Job{Standing: OnTrial, Alone: true, liveFiles: files})
+		require.NoError(t, err)
+		require.Equal(t, want, contents(data, persisted))
+	}
+}
+
+func TestFilesThatCannotAllBePutAsideTakeNoRoom(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=256k"))
+	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+	data, err := os.OpenRoot(dir)
+	require.NoError(t, err)
+	defer data.Close()
+	edit(t, data, persisted, "own=x")
+	large := strings.Repeat("x", 150<<10)
+	_, err = run(t, data, "a="+large+" b="+large, Job{Standing: OnTrial})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Zero(t, len(contents(data, aside)))
 }

@@ -38,8 +38,12 @@ type Job struct {
 	// Standing is the release's, and Alone says that no other program has the volume. Jobs on one volume must run one at a time.
 	Standing Standing
 	Alone    bool
+	// Live, unless empty, is the bundle of the release that is recorded as current, and LiveFiles is the node's folder with it.
+	Live, LiveFiles string
 	// Volume is the node's path of the volume, for a job without a sandbox.
 	Volume string
+
+	liveFiles *os.Root // nil if they are not at hand
 }
 
 // Standing says what a release may do to the persisted folders.
@@ -106,7 +110,11 @@ func (j Job) doAsTenant(sandboxRoot string) error {
 	if j.Volume == "" {
 		temp, tempErr = os.OpenRoot(sandboxRoot + app.TempDir)
 	}
-	if err := cmp.Or(filesErr, dataErr, tempErr, syscall.Setgroups(nil), syscall.Setgid(j.UID), syscall.Setuid(j.UID)); err != nil {
+	var liveErr error
+	if j.LiveFiles != "" {
+		j.liveFiles, liveErr = os.OpenRoot(j.LiveFiles)
+	}
+	if err := cmp.Or(filesErr, dataErr, tempErr, liveErr, syscall.Setgroups(nil), syscall.Setgid(j.UID), syscall.Setuid(j.UID)); err != nil {
 		return err
 	}
 	syscall.Umask(0o022)
@@ -141,7 +149,7 @@ func (j Job) fillScratch(files, temp *os.Root, folder string) error {
 	}
 	return walk(files, from, "", func(below string, info os.FileInfo) error {
 		if !info.IsDir() {
-			total += max(info.Size(), 4096)
+			total += max(info.Size(), blockBytes)
 		}
 		if total > maxScratchBytes {
 			return fmt.Errorf("the release has over %d MiB in %s, which each boot would copy to memory: exclude those files, or persist the folder", maxScratchBytes>>20, folder)

@@ -12,6 +12,8 @@ type swap struct {
 	Folder        string
 	Phase         phase
 	Before, After tree
+	// Beside is the bundle that was current during the trial. While it still is, the other has not served.
+	Beside string `json:",omitempty"`
 }
 
 type phase string
@@ -32,6 +34,9 @@ func (f *follower) enter(s *swap, p phase) error {
 
 func (f *follower) swapIn(folder string, shipped tree) error {
 	s := &swap{Folder: folder, Before: f.Stock.within(folder), After: shipped}
+	if f.Standing == OnTrial {
+		s.Beside = f.Live
+	}
 	staged, place := onVolume(arrivingDir), placeOf(folder)
 	if err := cmp.Or(makeEmpty(f.data, s.parked()), f.stage(s, staged)); err != nil {
 		return errors.Join(err, f.data.RemoveAll(staged))
@@ -96,9 +101,9 @@ func (f *follower) endSwaps(end func(*swap) error) error {
 	return f.data.RemoveAll(onVolume(arrivingDir))
 }
 
-// undoUnlessWritten ends a swap of which nobody knows whether its release went on to serve.
+// undoUnlessWritten ends a swap that was left undecided. Writes stay in place if its release may have gone on to serve.
 func (f *follower) undoUnlessWritten(s *swap) error {
-	if s.Phase == swapped {
+	if s.Phase == swapped && (s.Beside == "" || s.Beside != f.Live) {
 		if _, isWritten, err := f.inspect(s.Folder); err != nil {
 			return err
 		} else if isWritten {

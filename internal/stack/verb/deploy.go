@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
@@ -71,7 +70,8 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 		return app.Release{}, err
 	}
 	markBefore(ctx, v, app.BeforeDeploy, opts.Out)
-	next.Version, next.Created, next.Untried = current.Version+1, time.Now().UTC(), opts.NoStart
+	next.StampAs(current.Version + 1)
+	next.Untried = opts.NoStart
 	if opts.NoStart || next.Static != "" {
 		return next, deferRelease(ctx, v, current, next, opts)
 	}
@@ -186,7 +186,7 @@ func undecided(cause error) error { return fmt.Errorf("%s: %w", cause.Error(), e
 
 func hasRelease(state ledger.State, release app.Release) bool {
 	return slices.ContainsFunc(state.Releases, func(r app.Release) bool {
-		return r.Version == release.Version && r.Created.Unix() == release.Created.Unix() && r.Bundle == release.Bundle && r.Note == release.Note
+		return release.Stamp().IsOf(r) && r.Bundle == release.Bundle && r.Note == release.Note
 	})
 }
 

@@ -59,7 +59,8 @@ func Fork(ctx context.Context, m *stack.Manager, id app.ID, origin ledger.Origin
 		return err
 	}
 	defer done()
-	first.Version, first.Created, first.Untried = 1, time.Now().UTC(), false
+	first.StampAs(1)
+	first.Untried = false
 	if !v.State().IsBlank() {
 		return ErrNameTaken
 	} else if err := v.AcceptsRelease(first); err != nil {

@@ -81,7 +81,7 @@ func planRewind(ctx context.Context, v stack.Visit, to uint64, edit func(app.Rel
 	if next, err = edit(current, point.Version); cmp.Or(err, ctx.Err()) != nil {
 		return next, nil, cmp.Or(err, ctx.Err())
 	}
-	next.Version, next.Created = current.Version+1, time.Now().UTC()
+	next.StampAs(current.Version + 1)
 	withdraw, err = v.PlanRewind(epoch.Rewind{To: to, Release: next, Wanted: ctx})
 	return next, withdraw, err
 }

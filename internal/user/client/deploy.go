@@ -81,9 +81,7 @@ func (c *Client) whileBusy(ctx context.Context, out io.Writer, call func() error
 func (c *Client) learnFate(ctx context.Context, name string, r Recording, cause error) (End, error) {
 	ctx, cancel := context.WithTimeout(ctx, fatePatience)
 	defer cancel()
-	isOurs := func(found app.Release) bool {
-		return found.Version == r.IfRecorded.Version && found.Created.Unix() == r.CreatedUnix
-	}
+	isOurs := app.Stamp{Version: r.IfRecorded.Version, CreatedUnix: r.CreatedUnix, Nonce: r.Nonce}.IsOf
 	for ok := true; ok; ok = wait.For(ctx, firstBusyGap) {
 		releases, err := c.Releases(ctx, name)
 		if slices.ContainsFunc(releases, isOurs) {

@@ -24,8 +24,9 @@ type Event struct {
 
 // Recording identifies a release, so that a client which loses the stream can look for it.
 type Recording struct {
-	CreatedUnix int64 `cbor:"1,keyasint"`
-	IfRecorded  End   `cbor:"2,keyasint"`
+	CreatedUnix int64  `cbor:"1,keyasint"`
+	IfRecorded  End    `cbor:"2,keyasint"`
+	Nonce       uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // streamLost is the error of a call that may have been sent, and has no answer or no End.
