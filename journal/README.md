@@ -290,6 +290,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
+| [twin-deploy-claims-success](bugs/fixed/twin-deploy-claims-success.md) | A | An `env set` that was lost with its node reported success, because another got its version. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [undecided-verb-repeated](bugs/fixed/undecided-verb-repeated.md) | A | A rewind whose outcome was unknown could be run twice | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
@@ -416,6 +417,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
+| [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
+| [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
@@ -504,6 +507,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-left-to-chance](bugs/fixed/tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | fixed |
 | [two-nodes-one-name](bugs/fixed/two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name. | fixed |
 | [wake-not-taken-back](bugs/fixed/wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same. | fixed |
+| [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
