@@ -10,17 +10,22 @@ import (
 
 // boundRecovery has a database make a checkpoint whenever its volume says that one is due, until its process ends.
 func (p *process) boundRecovery() {
-	ctx, cancel := context.WithCancel(p.in.ctx)
+	ctx, cancel := p.whileAlive()
 	defer cancel()
-	go func() {
-		_ = wait.On(ctx, p.cell.Init.Dying())
-		cancel()
-	}()
 	for p.in.spec.CheckpointDue(ctx) {
 		if err := p.makeCheckpoint(ctx); err != nil { // PostgreSQL's own checkpoints remain
 			p.in.host.opts.Logger.Debug("database made no checkpoint", "stack", p.in.spec.ID, "error", err)
 		}
 	}
+}
+
+func (p *process) whileAlive() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(p.in.ctx)
+	go func() {
+		_ = wait.On(ctx, p.cell.Init.Dying())
+		cancel()
+	}()
+	return ctx, cancel
 }
 
 func (p *process) makeCheckpoint(ctx context.Context) error {

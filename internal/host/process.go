@@ -243,9 +243,20 @@ func (p *process) placeFiles() error {
 	}
 	defer scratch.Close()
 	for name, content := range p.Files() {
-		err = errors.Join(err, scratch.WriteFile(name, content, 0o700), scratch.Chown(name, p.in.uid, p.in.uid))
+		err = errors.Join(err, p.placeFile(scratch, name, content))
 	}
 	return err
+}
+
+// placeFile makes a new file, as the name may be a pipe of the tenant's.
+func (p *process) placeFile(scratch *os.Root, name string, content []byte) error {
+	_ = scratch.Remove(name)
+	file, err := scratch.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o700)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Chown(p.in.uid, p.in.uid), file.Close())
 }
 
 // fate says how an ended process ended.

@@ -14,13 +14,22 @@ import (
 // probeTimeout is how long a program has to answer one probe.
 const probeTimeout = 5 * time.Second
 
+// A replay goes on while it has used one part in leastReplayShare of a processor. Answering probes takes far less.
+const leastReplayShare = 50
+
 // awaitServing waits until a booting program listens, and passes its probe if it has one.
 func (p *process) awaitServing(ctx context.Context) error {
 	var objection error // of the latest probe that got a connection
+	var worked time.Duration
 	for began := time.Now(); ; {
 		connected, err := p.probe(ctx)
 		if err == nil {
 			return nil
+		}
+		if p.Replays && time.Since(began) > p.BootTimeout {
+			if cpu := p.cell.CPU(); cpu-worked > p.BootTimeout/leastReplayShare {
+				began, worked = time.Now(), cpu
+			}
 		}
 		waited := time.Since(began)
 		pause := probePause(waited / 8) // a connection costs a program nothing until it listens

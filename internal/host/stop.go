@@ -18,6 +18,8 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	defer close(proc.gone)
 	if name == app.DB && in.spec.CheckpointDue != nil {
 		in.spawn(proc.boundRecovery)
+	} else if proc.durable {
+		in.spawn(proc.boundReplay)
 	}
 	<-proc.cell.Init.Dying()
 	in.holdCallersOf(name, proc)

@@ -3,14 +3,15 @@ package queues
 import (
 	"cmp"
 	"context"
-	"net"
 
 	"github.com/redis/go-redis/v9"
+
+	"tidewell/internal/host/cacheconn"
 )
 
 // Count returns how many jobs wait, are put off or are to be tried again, and BullMQ's that are in hand. It logs in as Read does.
-func Count(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string) (jobs int64, err error) {
-	cache := connect(dial, user, password)
+func Count(ctx context.Context, dial cacheconn.Dial, user, password string) (jobs int64, err error) {
+	cache := cacheconn.Open(dial, user, password)
 	defer cache.Close()
 	add := func(lengths ...*redis.IntCmd) {
 		for _, length := range lengths {

@@ -6,13 +6,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"tidewell/internal/host/cacheconn"
 )
 
 const (
@@ -50,31 +51,11 @@ type reader struct {
 
 // Read looks at the queues. With an error it returns what it had found.
 // If the cache does not know the user, as one that an earlier release booted, the default user reads.
-func Read(ctx context.Context, dial func(context.Context) (net.Conn, error), user, password string, workers Workers) (Outlook, error) {
-	r := reader{workers: workers, Client: connect(dial, user, password)}
+func Read(ctx context.Context, dial cacheconn.Dial, user, password string, workers Workers) (Outlook, error) {
+	r := reader{workers: workers, Client: cacheconn.Open(dial, user, password)}
 	defer r.Close()
 	err := cmp.Or(r.sidekiq(ctx), eachBullQueue(ctx, r.Client, func(queue string) error { return r.bullQueue(ctx, queue) }), ctx.Err())
 	return r.Outlook, err
-}
-
-func connect(dial func(context.Context) (net.Conn, error), user, password string) *redis.Client {
-	return redis.NewClient(&redis.Options{
-		Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := dial(ctx)
-			if err != nil {
-				return nil, err
-			}
-			return checkReplies(conn), nil
-		},
-		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
-			err := conn.AuthACL(ctx, user, password).Err()
-			if _, answered := errors.AsType[redis.Error](err); answered {
-				return nil
-			}
-			return err
-		},
-		Protocol: 2, DisableIdentity: true, ContextTimeoutEnabled: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 1,
-	})
 }
 
 // failed leaves out Redis's answer for a key of the app's own, which only has a queue's name.

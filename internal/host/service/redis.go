@@ -26,7 +26,7 @@ var redisLimits = sandbox.Limits{MemoryBytes: 2 << 30, Processes: 64}
 
 var redisURL = fmt.Sprintf("redis://127.0.0.1:%d", RedisPort)
 
-// RedisReader is the user as which the node reads the job queues and the format, whatever the app does to the default one.
+// RedisReader is the user as which the node reads the job queues and tends the file, whatever the app does to the default one.
 const RedisReader = "tidewell"
 
 // Redis describes a volatile cache. Its folder dies with it, so after a crash it finds no file
@@ -50,7 +50,7 @@ func (p Programs) redis(readerPassword, dir string, fixed []pinned.Setting, deni
 		"--loadmodule", filepath.Join(sandbox.TempDir, redisModuleFile),
 		"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one
 		"--loglevel", "warning",
-		"--user", RedisReader, "on", ">" + readerPassword, "~*", "+@read", "+client|list", "+function|dump",
+		"--user", RedisReader, "on", ">" + readerPassword, "~*", "+@read", "+client|list", "+function|dump", "+info", "+acl|cat", "+bgrewriteaof",
 		"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave",
 	}, denied...)
 	for _, setting := range fixed {

@@ -17,7 +17,7 @@ import (
 // RedisVolumeBytes holds a full cache as commands, as much again appended, and the rewrite of both, with room to spare.
 const RedisVolumeBytes = 8 << 30
 
-// replayTimeout is how long a boot may take that reads the append-only file.
+// replayTimeout is how long a boot that reads the append-only file may go without working.
 const replayTimeout = 5 * time.Minute
 
 // DurableRedis describes a cache that evicts nothing, and answers only once its append-only file in
@@ -33,7 +33,7 @@ func (p Programs) DurableRedis(readerPassword string) Service {
 		{Name: "auto-aof-rewrite-min-size", Value: "16mb"}, // so a small queue stays within what a volume gets of a full disk
 	}, "-replicaof", "-slaveof") // a replica serves its master's keys before its file has them
 	s.Argv = append(s.Argv, "--maxmemory-policy", "noeviction")
-	s.BootTimeout = replayTimeout
+	s.BootTimeout, s.Replays = replayTimeout, true
 	const tidy = "rm -f /data/temp-*.* /data/" + redisDataFile // what a crash or the app's SHUTDOWN SAVE has left
 	return s.after(tidy + "; touch /data/" + aof.Marker + " || true")
 }
@@ -52,7 +52,7 @@ func (p Programs) FormerlyDurableRedis(readerPassword string) Service {
 	s := p.Redis(readerPassword)
 	s.Argv = append(s.Argv, "--appendonly", "yes", "--auto-aof-rewrite-percentage", "0")
 	s.Settle = tellRedis("CONFIG SET appendonly no")
-	s.BootTimeout = replayTimeout
+	s.BootTimeout, s.Replays = replayTimeout, true
 	return s.after("ln -s /data/" + aof.Folder + " /tmp")
 }
 

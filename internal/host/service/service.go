@@ -41,6 +41,8 @@ type Service struct {
 	Rehearse func(net.Conn) (farewell []byte, err error)
 	// BootTimeout is how long it may take to pass the probe.
 	BootTimeout time.Duration
+	// Replays says that its boot is finite work, which the next would only repeat. The BootTimeout begins anew while it works.
+	Replays bool
 
 	// A clean stop calls AskToStop, if set, on a new connection, and sends StopSignal unless that
 	// succeeds. The program is killed if it has not left after StopTimeout.

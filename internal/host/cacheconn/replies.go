@@ -1,4 +1,4 @@
-package queues
+package cacheconn
 
 import (
 	"bufio"
