@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"tidewell/internal/format"
 )
 
 // Places in a sandbox.
@@ -40,13 +42,13 @@ func PersistedAt(folder string) string {
 	return PersistedDir + folder
 }
 
-// CheckFolder reports whether a release can have a writable folder at that path. An image may persist DataDir, which its files then fill.
+// CheckFolder reports whether a release can have a writable folder at that path. An image may persist DataDir, which its files then fill, and folders in TempDir.
 func CheckFolder(folder string, ownRoot bool) error {
 	const maxBytes = 512
 	switch {
 	case !path.IsAbs(folder) || path.Clean(folder) != folder || len(folder) > maxBytes || !utf8.ValidString(folder) || strings.ContainsFunc(folder, unicode.IsControl):
 		return fmt.Errorf("bad folder %.100q: give a plain path of up to %d bytes", folder, maxBytes)
-	case ownRoot && folder == DataDir:
+	case ownRoot && (folder == DataDir || InTemp(folder) && !Within(folder, ScratchDir)):
 		return nil
 	case Within(folder, DataDir, TempDir):
 		return fmt.Errorf("%s is writable as it is: leave it out", folder)
@@ -71,6 +73,8 @@ func (r Release) CheckFolders() error {
 			return fmt.Errorf("%s overlaps another folder in persist or scratch: name folders that lie side by side", folder)
 		} else if folder == DataDir && i >= len(r.Persist) {
 			return fmt.Errorf("%s is always persisted: leave it out of scratch", folder)
+		} else if InTemp(folder) && i >= len(r.Persist) {
+			return fmt.Errorf("%s is writable as it is: leave it out of scratch", folder)
 		}
 	}
 	return nil
@@ -82,4 +86,15 @@ func InBundle(folder string, ownRoot bool) string {
 		folder = strings.TrimPrefix(folder, CodeDir)
 	}
 	return strings.TrimPrefix(folder, "/")
+}
+
+// InTemp reports whether a folder lies beneath TempDir.
+func InTemp(folder string) bool { return strings.HasPrefix(folder, TempDir+"/") }
+
+// CheckLevel reports whether replicas of a level could run the release.
+func (r Release) CheckLevel(level format.Level) error {
+	if slices.ContainsFunc(r.Persist, InTemp) {
+		return level.Require(format.Six, "a persisted folder in "+TempDir)
+	}
+	return nil
 }

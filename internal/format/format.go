@@ -39,6 +39,9 @@ func (l Level) Require(needed Level, what string) error {
 	return nil
 }
 
+// Checker is a struct with an older field to which a level has added values.
+type Checker interface{ CheckLevel(Level) error }
+
 // Fit returns value as replicas of a level can keep it. It does not change the original.
 func Fit[T any](value T, level Level) (T, error) {
 	if level >= Current {
@@ -62,6 +65,9 @@ func fit(v reflect.Value, level Level) (err error) {
 	}
 	switch v.Kind() {
 	case reflect.Struct:
+		if value, ok := v.Interface().(Checker); ok {
+			return cmp.Or(value.CheckLevel(level), fitFields(v, level))
+		}
 		return fitFields(v, level)
 	case reflect.Pointer:
 		v.Set(fitted(v.Elem()).Addr())

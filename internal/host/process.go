@@ -139,7 +139,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	err = context.Cause(in.ctx)
 	in.mu.Unlock()
 	if err == nil {
-		err = proc.showScratch()
+		err = errors.Join(proc.showScratch(), proc.makePlacesInTemp())
 	}
 	if err != nil {
 		proc.close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
@@ -31,14 +32,14 @@ func (p *process) seedTmp() error {
 		return err
 	}
 	defer scratch.Close()
-	if err := copySeed(scratch, seed, p.in.uid); err != nil {
+	if err := copySeed(scratch, seed, p.in.uid, p.folders.Persist...); err != nil {
 		return fmt.Errorf("copy the image's /tmp: %w", err)
 	}
 	return nil
 }
 
 // copySeed cannot use fs.WalkDir, which refuses names that are not UTF-8.
-func copySeed(to, from *os.Root, uid int) error {
+func copySeed(to, from *os.Root, uid int, persisted ...string) error {
 	var size app.SeedSize
 	for folders := []string{"."}; len(folders) > 0; folders = folders[1:] {
 		folder, err := from.Open(folders[0])
@@ -54,7 +55,11 @@ func copySeed(to, from *os.Root, uid int) error {
 				return size.Check()
 			}
 			name := folders[0] + "/" + info.Name()
-			if err := cmp.Or(copyEntry(to, from, name, info), to.Lchown(name, uid, uid)); err != nil {
+			if full := path.Join(sandbox.TempDir, name); app.Overlaps(full, persisted) { // which is there already
+				if info.IsDir() && !app.Within(full, persisted...) {
+					folders = append(folders, name)
+				}
+			} else if err := cmp.Or(copyEntry(to, from, name, info), to.Lchown(name, uid, uid)); err != nil {
 				return err
 			} else if info.IsDir() {
 				folders = append(folders, name)

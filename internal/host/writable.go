@@ -3,7 +3,9 @@ package host
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"tidewell/internal/app"
@@ -14,7 +16,9 @@ import (
 func foldersOf(release app.Release, bundleDir, workDir string) furnish.Job {
 	job := furnish.Job{Files: bundleDir, Bundle: release.Bundle, OwnRoot: release.OwnRoot, Persist: release.Persist, Scratch: release.Scratch}
 	if app.Within(path.Dir(workDir), app.DataDir, app.TempDir) {
-		job.WorkDir = workDir
+		if job.WorkDir = workDir; app.InTemp(workDir) && app.Within(workDir, release.Persist...) {
+			job.WorkDir = app.PersistedAt(workDir)
+		}
 	}
 	return job
 }
@@ -42,6 +46,27 @@ func (p *process) showScratch() error {
 		return err
 	}
 	return p.cell.Bind(sources)
+}
+
+// makePlacesInTemp makes what showPersisted covers in /tmp. As root's they are in no image, and those above are open to the app as /tmp is.
+func (p *process) makePlacesInTemp() error {
+	if !slices.ContainsFunc(p.folders.Persist, app.InTemp) {
+		return nil
+	}
+	temp, err := p.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer temp.Close()
+	for _, folder := range p.folders.Persist {
+		if name, isInTemp := strings.CutPrefix(folder, sandbox.TempDir+"/"); isInTemp {
+			err = cmp.Or(err, temp.MkdirAll(name, 0o755), temp.Chmod(name, 0o755))
+			for name = path.Dir(name); name != "."; name = path.Dir(name) {
+				err = cmp.Or(err, temp.Chmod(name, fs.ModePerm|fs.ModeSticky))
+			}
+		}
+	}
+	return err
 }
 
 func (p *process) showPersisted() error {

@@ -95,4 +95,16 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	kept, err := exec.Command("tar", "-xOf", filepath.Join(backUp(t, c, app), "data.tar"), "./.persisted/var/lib/site/page").Output()
 	require.NoError(t, err)
 	require.Equal(t, "stored", string(kept))
+
+	inTemp, err := mutate.Config(withLayer(t, first, map[string]string{"tmp/a/store/page": "shipped", "tmp/a/beside": ""}),
+		v1.Config{Entrypoint: []string{"/opt/bin/serve"}, WorkingDir: "/tmp/a/store", Volumes: map[string]struct{}{"/tmp/a/store": {}}})
+	require.NoError(t, err)
+	require.NoError(t, tarball.WriteToFile(saved, tag, inTemp))
+	c.Tidewell("deploy", app, "--image", saved)
+	require.Contains(t, c.Get(c.Nodes[1], app, "/append").Body, " shipped+ ")
+	c.Sleep(app)
+	reply = c.Get(c.Nodes[2], app, "/append")
+	require.Equal(t, "image", reply.Wake())
+	c.Tidewell("restart", app)
+	require.Contains(t, c.Get(c.Nodes[1], app, "/").Body, " shipped++ ")
 }

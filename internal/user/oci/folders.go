@@ -34,11 +34,11 @@ func (i *Image) Volumes(notices io.Writer) (persist, scratch []string) {
 			if i.hasAnyIn(i.files, app.DataDir) {
 				persist = append(persist, app.DataDir)
 			}
-		case app.Within(name, app.TempDir):
+		case name == app.TempDir:
 			fmt.Fprintf(notices, "The VOLUME %s cannot be persisted, since /tmp is memory: each boot empties it. Have the app keep its data in another folder, such as /data.\n", name)
 		case app.Within(name, "/run", "/var/run", "/var/lock", "/var/tmp"):
 			scratch = append(scratch, name)
-		case app.Within(path.Join("/", i.WorkDir), name) && i.files.holdsFile(name):
+		case app.Within(path.Join("/", i.WorkDir), name) && i.files.holdsFile(name) && !app.InTemp(name): // there it would take writes, and lose them
 			fmt.Fprintf(notices, "Leaving the VOLUME %s read-only, since it may hold the app's code: give --persist for the folders that the app writes to.\n", name)
 		default:
 			persist = append(persist, name)

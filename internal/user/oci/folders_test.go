@@ -6,17 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/known"
 )
 
-func TestAVolumeInTmpIsNamed(t *testing.T) {
+func TestAVolumeInTmpIsPersisted(t *testing.T) {
 	image, notices := imageOf(t, "main=code"), &strings.Builder{}
-	image.config.Volumes = map[string]struct{}{"/tmp/store": {}}
+	image.config.Volumes = map[string]struct{}{"/tmp": {}, "/tmp/store": {}}
 	require.NoError(t, image.Flatten())
 	persist, _ := image.Volumes(notices)
-	require.Contains(t, notices.String(), "/tmp/store")
-	known.Bug(t, "volume-in-tmp-is-memory", func(t known.T) { require.Equal(t, []string{"/tmp/store"}, persist) })
+	require.Contains(t, notices.String(), "VOLUME /tmp cannot")
+	require.Equal(t, []string{"/tmp/store"}, persist)
 }
 
 func TestVolumesBecomeWritableFolders(t *testing.T) {

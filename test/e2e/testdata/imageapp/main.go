@@ -10,9 +10,13 @@ import (
 
 func main() {
 	visits := 0
+	held, _ := os.OpenFile("page", os.O_WRONLY|os.O_APPEND|os.O_SYNC, 0) // nil where it is read-only
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.UserAgent() != "Tidewell health check" { // a deploy's probe is no visit
 			visits++
+		}
+		if r.URL.Path == "/append" {
+			_, _ = held.WriteString("+")
 		}
 		page, _ := os.ReadFile("page")
 		_, removed := os.Stat("removed")
