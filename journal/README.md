@@ -171,7 +171,6 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [absent-founder-cannot-vote](bugs/open/absent-founder-cannot-vote.md) | A | An app that was made while a node was down does not survive one more fault. | open |
 | [damaged-point-stops-copies](bugs/open/damaged-point-stops-copies.md) | A | A bad block in an old point keeps a last replica from being copied or recovered. | open |
-| [volume-in-tmp-is-memory](bugs/open/volume-in-tmp-is-memory.md) | A | An image's `VOLUME` beneath `/tmp` is memory, so a boot empties it. | partly fixed |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
@@ -293,6 +292,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [twin-deploy-claims-success](bugs/fixed/twin-deploy-claims-success.md) | A | An `env set` that was lost with its node reported success, because another got its version. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [undecided-verb-repeated](bugs/fixed/undecided-verb-repeated.md) | A | A rewind whose outcome was unknown could be run twice | fixed |
+| [volume-in-tmp-is-memory](bugs/fixed/volume-in-tmp-is-memory.md) | A | An image's `VOLUME` beneath `/tmp` was memory, so a boot emptied it. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
 | [workers-off-drops-jobs](bugs/fixed/workers-off-drops-jobs.md) | A | With its workers turned off, an app lost its waiting jobs in a crash | fixed |
