@@ -43,6 +43,13 @@ func (n *node) newArchiver() error {
 	return nil
 }
 
+func (n *node) archiveBases(id app.ID) ([]uint64, bool) {
+	if n.archiver == nil {
+		return nil, false
+	}
+	return n.archiver.Bases(id), true
+}
+
 // Pointed implements ledger.Hooks.
 func (h replicaHooks) Pointed(id app.ID) {
 	if h.node.archiver != nil {

@@ -21,6 +21,13 @@ func (v Visit) PlanRewind(plan epoch.Rewind) (withdraw func() bool, _ error) {
 	return v.user.PlanRewind(plan)
 }
 
+func (t ties) ArchiveBases() ([]uint64, bool) {
+	if t.s.manager.ArchiveBases == nil {
+		return nil, false
+	}
+	return t.s.manager.ArchiveBases(t.s.ID)
+}
+
 // trimHistoriesForever does for the stacks that sleep here what each seal does. It runs no part.
 func (m *Manager) trimHistoriesForever() {
 	for wait.For(m.ctx, m.ChoreGap(historyLook)) {

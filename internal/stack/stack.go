@@ -64,6 +64,8 @@ type Options struct {
 	DiskFree func(peer.ID) int64
 	// Cramped, if set, reports whether a node is short of room.
 	Cramped func(peer.ID) bool
+	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.
+	ArchiveBases func(app.ID) ([]uint64, bool)
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
 	// RedisLoads is that of host.Host.

@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -156,4 +157,24 @@ func TestATokenKeepsItsNamesThroughARestoreThatIsCutShort(t *testing.T) {
 	fork.Env = append(fork.Env, "TIDEWELL_TOKEN="+token)
 	output, err := fork.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+func TestAnAppWithoutHistoryIsArchived(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{Nodes: 1})
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start", "--history", "none")
+	for _, word := range []string{"a", "b", "c", "d"} {
+		c.Tidewell("run", "shop", "touch", "/data/word-"+word)
+		c.Sleep("shop")
+		require.Empty(t, c.Status("shop").Archive.Failure)
+		awaitArchived(c, "shop")
+	}
+	require.Equal(t, "word-a word-b word-c word-d", restoredWords(c, "copy"))
+	whole, _ := filepath.Glob(filepath.Join(archive, "*/apps/shop.*", fmt.Sprint(c.Status("shop").Archive.Point, "-0-*")))
+	require.Empty(t, whole, "more than the changes were sent")
+	history, err := c.API(c.Live()).History(c.Context(), "shop")
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(history.Points), 2)
+	require.Contains(t, c.Refused("mark", "shop", "now"), "keeps no history")
+	require.Contains(t, c.Refused("rewind", "shop", "--yes", "--to", fmt.Sprint(c.Status("shop").Archive.Point)), "keeps no history")
 }

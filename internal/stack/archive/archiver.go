@@ -66,7 +66,8 @@ type progress struct {
 	due, dueAgain time.Time
 	failure       error
 	lacks         unpointed
-	doubted       bool // the store is to be asked again
+	sending       uint64 // the point of the latest upload that has begun
+	doubted       bool   // the store is to be asked again
 }
 
 // New returns an Archiver that takes notes until it runs.
@@ -223,6 +224,22 @@ func (a *Archiver) finish(id app.ID, last head, lacks unpointed, err error) {
 	} else if last.point().ID == 0 && lacks.since.IsZero() {
 		delete(a.stacks, id)
 	}
+}
+
+// Bases returns the points that the next upload may build on. Without either, it would send the whole stack.
+func (a *Archiver) Bases(id app.ID) []uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if p := a.stacks[id]; p != nil {
+		return []uint64{p.point().ID, p.sending}
+	}
+	return nil
+}
+
+func (a *Archiver) noteSending(id app.ID, point ledger.Point) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stacks[id].sending = point.ID
 }
 
 // Lag returns how long the oldest point, roster or write that is late for a point has waited for this node.

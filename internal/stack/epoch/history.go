@@ -102,8 +102,16 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	}
 	state := e.State()
 	release, deployed := state.Release()
+	outlived, overdue := ledger.Outlived(state.History.Points, now, release.KeepsHistoryFor()), state.HistoryIsOverdue(now)
 	if !deployed || release.KeepsHistoryFor() == app.NoHistory {
-		return forgetAll(state.History), ErrNoHistory
+		bases, archived := e.node.ArchiveBases()
+		if !deployed || !archived {
+			return forgetAll(state.History), ErrNoHistory
+		} else if cause != "" && !cause.IsRoutine() {
+			return nil, ErrNoHistory
+		}
+		outlived = ledger.NotForArchive(state.History.Points, bases)
+		overdue = len(outlived) > 0
 	}
 	space := e.node.HistoryRoom(state)
 	excess, bytes, err := e.tenure.Machine().Fit(state, space)
@@ -116,10 +124,10 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	} else if cause != "" {
 		edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}
 	}
-	if len(excess) == 0 && edit.Add.Cause == "" && !state.HistoryIsOverdue(now) {
+	if len(excess) == 0 && edit.Add.Cause == "" && !overdue {
 		return nil, refusal
 	}
-	edit.Forget, edit.Squeeze = state.History.Thin(ledger.Outlived(state.History.Points, now, release.KeepsHistoryFor()), excess, e.now())
+	edit.Forget, edit.Squeeze = state.History.Thin(outlived, excess, e.now())
 	return &edit, refusal
 }
 

@@ -50,6 +50,9 @@ func (e *Epoch) PlanRewind(plan Rewind) (withdraw func() bool, _ error) {
 // checkWayBack bounds what rewinds abandon, since no lack of room drops it afterwards.
 func (e *Epoch) checkWayBack(to uint64) error {
 	state := e.State()
+	if release, _ := state.Release(); release.KeepsHistoryFor() == app.NoHistory {
+		return ErrNoHistory
+	}
 	room := e.node.HistoryRoom(state)
 	bytes, err := e.tenure.Machine().AbandonedBytes(state, to, room)
 	if err == nil && bytes > room.Bytes {

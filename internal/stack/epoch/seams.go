@@ -73,6 +73,8 @@ type Node interface {
 	DiskFree() int64
 	// HistoryRoom returns what the points may take.
 	HistoryRoom(ledger.State) ledger.Room
+	// ArchiveBases returns the points that uploads build on, and whether the node has an archive.
+	ArchiveBases() (bases []uint64, archived bool)
 	// ClockLead asks the other replicas how far this node's clock is ahead.
 	ClockLead() (lead time.Duration, known bool)
 	// IsAlone reports whether no other replica could take the stack.

@@ -33,6 +33,16 @@ func Outlived(points []Point, now time.Time, keepFor time.Duration) (ids []uint6
 	return ids
 }
 
+// NotForArchive is Outlived for an app without history. It keeps only the newest point and those that uploads build on, and no mark.
+func NotForArchive(points []Point, bases []uint64) (ids []uint64) {
+	for i, p := range points {
+		if p.Cause.Rank() > app.Automatic || i < len(points)-1 && !slices.Contains(bases, p.ID) {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
 // beyondBounds leaves room for one more point. Automatic ones go first, but for the newest, and then the oldest.
 func beyondBounds(points []Point) (excess []Point) {
 	var spared, others []Point
