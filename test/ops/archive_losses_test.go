@@ -178,3 +178,24 @@ func TestAnAppWithoutHistoryIsArchived(t *testing.T) {
 	require.Contains(t, c.Refused("mark", "shop", "now"), "keeps no history")
 	require.Contains(t, c.Refused("rewind", "shop", "--yes", "--to", fmt.Sprint(c.Status("shop").Archive.Point)), "keeps no history")
 }
+
+func TestARestoreGoesByTheLastWordOnADomain(t *testing.T) {
+	t.Parallel()
+	c, _ := startArchiving(t, harness.Options{Nodes: 1})
+	for _, host := range []string{"back.example", "gone.example"} {
+		c.Tidewell("domains", "add", "shop", host)
+	}
+	awaitArchived(c, "shop")
+	awaitDomains(c, 2)
+	first := string(c.Status("shop").ID)
+	c.Tidewell("destroy", "shop", "--yes")
+	c.Tidewell("restore-cluster", "--app", first)
+	c.Tidewell("domains", "remove", "shop", "gone.example")
+	c.Tidewell("domains", "remove", "shop", "back.example")
+	c.Tidewell("domains", "add", "shop", "back.example")
+	c.Tidewell("destroy", "shop", "--yes")
+	c.Tidewell("restore-cluster", "--app", first)
+	hosts := c.Tidewell("domains", "list", "shop")
+	require.NotContains(t, hosts, "gone.example")
+	require.Contains(t, hosts, "back.example")
+}

@@ -22,17 +22,41 @@ func AppKey(name string) string { return appKeyPrefix + name }
 
 // Retire notes that a key is about to be taken from a holder, which is any word. It can be repeated.
 func (d *Directory) Retire(ctx context.Context, key, holder string) error {
+	_, err := d.editRetired(ctx, key, func(holders []string) []string {
+		if slices.Contains(holders, holder) {
+			return holders
+		}
+		return append(holders[max(0, len(holders)+1-retiredPerKey):], holder)
+	})
+	return err
+}
+
+// Reinstate takes back the note of a holder that has the key again, and reports whether there was one.
+func (d *Directory) Reinstate(ctx context.Context, key, holder string) (bool, error) {
+	before, err := d.editRetired(ctx, key, func(holders []string) []string {
+		return slices.DeleteFunc(holders, func(other string) bool { return other == holder })
+	})
+	return slices.Contains(before, holder), err
+}
+
+// Retired returns the holders that are noted for a key.
+func (d *Directory) Retired(ctx context.Context, key string) ([]string, error) {
+	return d.editRetired(ctx, key, slices.Clone)
+}
+
+func (d *Directory) editRetired(ctx context.Context, key string, edit func([]string) []string) (before []string, _ error) {
 	for {
 		entry, err := d.Get(ctx, retiredKeyPrefix+key)
-		holders := strings.Fields(string(entry.Value))
-		if slices.Contains(holders, holder) {
-			return nil
-		} else if err == nil || errors.Is(err, ErrNotFound) {
-			holders = append(holders[max(0, len(holders)+1-retiredPerKey):], holder)
-			_, err = d.Put(ctx, retiredKeyPrefix+key, []byte(strings.Join(holders, " ")), entry.Version)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, err
 		}
-		if !errors.Is(err, ErrConflict) {
-			return err
+		before = strings.Fields(string(entry.Value))
+		after := edit(slices.Clone(before))
+		if slices.Equal(before, after) {
+			return before, nil
+		}
+		if _, err := d.Put(ctx, retiredKeyPrefix+key, []byte(strings.Join(after, " ")), entry.Version); !errors.Is(err, ErrConflict) {
+			return before, err
 		}
 	}
 }

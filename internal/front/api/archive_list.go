@@ -59,10 +59,27 @@ func (a *API) planRestore(ctx context.Context, roster archive.Roster, holdings [
 		if err != nil {
 			return listing, err
 		}
-		hosts := slices.DeleteFunc(domains[h.ID], func(host string) bool { return retired.Has(route.DomainKey(host), string(here.ID)) })
+		hosts, err := a.withoutRemoved(ctx, h.ID, domains[h.ID], retired)
+		if err != nil {
+			return listing, err
+		}
 		listing.Apps = append(listing.Apps, client.ArchivedApp{ID: h.ID, Domains: hosts, Survives: all && here.ID == h.ID && a.isWholeHere(ctx, h.ID)})
 	}
 	return listing, nil
+}
+
+// withoutRemoved leaves out the domains that were taken from an archived stack, or from any that a restore has made of it.
+func (a *API) withoutRemoved(ctx context.Context, id app.ID, hosts []string, retired directory.Retirements) (_ []string, failure error) {
+	isSameApp := func(holder string) bool {
+		if app.ID(holder).Name() != id.Name() {
+			return false
+		}
+		origin, err := a.originOf(ctx, app.ID(holder))
+		failure = errors.Join(failure, err)
+		return app.ID(holder) == id || origin == id
+	}
+	hosts = slices.DeleteFunc(hosts, func(host string) bool { return slices.ContainsFunc(retired[route.DomainKey(host)], isSameApp) })
+	return hosts, failure
 }
 
 // isWholeHere is false in doubt. The restore then fails for that app, which it leaves as it is.

@@ -104,7 +104,7 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	for version := directory.Absent; ; {
 		if _, err := a.Cluster.Directory.Put(ctx, route.DomainKey(host), []byte(id), version); err == nil {
 			given := time.Now()
-			err := a.listDomain(ctx, id, host)
+			err := errors.Join(a.listDomain(ctx, id, host), a.reinstateDomain(ctx, id, host))
 			a.Domains.Added(id, host)
 			wait.For(r.Context(), route.DomainLease-time.Since(given)) // a node may still go by its last holder
 			return Answer(w, struct{}{}, errors.Join(err, r.Context().Err()))
@@ -136,6 +136,18 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 		}
 		version = entry.Version
 	}
+}
+
+// reinstateDomain keeps an earlier removal from leaving the domain out of a restore.
+func (a *API) reinstateDomain(ctx context.Context, id app.ID, host string) error {
+	dir, key := a.Cluster.Directory, route.DomainKey(host)
+	if noted, err := dir.Reinstate(ctx, key, string(id)); err != nil || !noted {
+		return err
+	}
+	if held, err := a.holdsDomain(ctx, id, host); err != nil || held {
+		return err
+	}
+	return dir.Retire(ctx, key, string(id))
 }
 
 func (a *API) removeDomain(w http.ResponseWriter, r *http.Request) error {

@@ -5,19 +5,25 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/cluster/directory"
 )
 
-// absentToken is the holder that is retired when a name is revoked which the cluster lacks, and an archive may have.
+// absentToken begins the holder that is retired when a name is revoked which the cluster lacks, and an archive may have.
 const absentToken = "absent"
+
+func absentNotes(holders []string) []string {
+	return slices.DeleteFunc(slices.Clone(holders), func(holder string) bool { return !strings.HasPrefix(holder, absentToken) })
+}
 
 func (t stored) holder() string { return hex.EncodeToString(t.Hash[:8]) }
 
 func (t stored) isRevoked(retired directory.Retirements) bool {
-	return retired.Has(keyPrefix+t.Grant.Name, t.holder()) || retired.Has(keyPrefix+t.Grant.Name, absentToken)
+	holders := retired[keyPrefix+t.Grant.Name]
+	return slices.Contains(holders, t.holder()) || slices.ContainsFunc(absentNotes(holders), func(note string) bool { return !slices.Contains(t.Follows, note) })
 }
 
 // Export returns each token as it is stored, without the names that have passed to another owner.

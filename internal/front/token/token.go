@@ -59,6 +59,8 @@ func (g Grant) Check() error {
 type stored struct {
 	Grant Grant             `cbor:"1,keyasint"`
 	Hash  [sha256.Size]byte `cbor:"2,keyasint"`
+	// Follows has the absentNotes that are older than the token, and so do not revoke it.
+	Follows []string `cbor:"3,keyasint,omitempty"`
 }
 
 // Store is the cluster's tokens.
@@ -81,7 +83,11 @@ func (s Store) put(ctx context.Context, grant Grant, hash [sha256.Size]byte) err
 			grant.Tenures[name] = tenure
 		}
 	}
-	value, err := cbor.Marshal(stored{grant, hash})
+	retired, err := s.Directory.Retired(ctx, keyPrefix+grant.Name)
+	if err != nil {
+		return err
+	}
+	value, err := cbor.Marshal(stored{grant, hash, absentNotes(retired)})
 	if err == nil {
 		_, err = s.Directory.Put(ctx, keyPrefix+grant.Name, value, directory.Absent)
 	}
@@ -108,7 +114,7 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 func (s Store) Revoke(ctx context.Context, name string) error {
 	found, err := s.get(ctx, name)
 	if errors.Is(err, ErrUnknown) && app.CheckName(name) == nil {
-		return cmp.Or(s.Directory.Retire(ctx, keyPrefix+name, absentToken), err)
+		return cmp.Or(s.Directory.Retire(ctx, keyPrefix+name, absentToken+rand.Text()[:12]), err)
 	} else if err != nil {
 		return err
 	}
