@@ -186,7 +186,12 @@ func (a *API) fillFromArchive(call stackCall) (point client.Point, _ error) {
 	if err != nil {
 		return point, err
 	}
-	err = lineage.Fetch(ctx, asked.ID, asked.Point, a.Bundles, func(fetched archive.Copy) error {
+	fetching, done, err := a.Stacks.ClaimRoom(ctx, call.id, 0, 0) // its size is known only once it is here
+	if err != nil {
+		return point, err
+	}
+	defer done()
+	err = lineage.Fetch(fetching, asked.ID, asked.Point, a.Bundles, func(fetched archive.Copy) error {
 		release := fetched.Release
 		point = describePoint(fetched.Point)
 		release.Note = fmt.Sprintf("from the archive: v%d of %s, as of %s", release.Version, asked.ID.Name(), point.Time.Format(time.RFC3339))
