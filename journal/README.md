@@ -243,6 +243,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [backup-follows-app-settings](bugs/fixed/backup-follows-app-settings.md) | A14 | A backup that was "saved" restored other characters, other generated values or an unfilled view | fixed |
 | [any-exit-gave-redis-file-up](bugs/fixed/any-exit-gave-redis-file-up.md) | A | `deploy --redis volatile` threw away a file that loads | fixed |
 | [app-founded-again](bugs/fixed/app-founded-again.md) | A | An app that had no quorum could be founded again, empty, under its own ID. | fixed |
+| [app-without-history-not-archived](bugs/fixed/app-without-history-not-archived.md) | A | An app with `--history none` was not archived. | fixed |
 | [archive-damage-shows-late](bugs/fixed/archive-damage-shows-late.md) | A | Damage in the archive showed only at a restore, and a lost object only after an hour. | fixed |
 | [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
 | [archive-forgets-what-was-lost](bugs/fixed/archive-forgets-what-was-lost.md) | A | After `recover`, the archive forgot the apps, domains and tokens that were lost | fixed |
@@ -408,6 +409,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
 | [refusing-release-goes-live](bugs/fixed/refusing-release-goes-live.md) | B | A release that turned every request away replaced a working one. | fixed |
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
+| [removed-domain-returns](bugs/fixed/removed-domain-returns.md) | B | A removed domain came back after `destroy` and `restore-cluster --app`. | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [shared-files-look-changed](bugs/fixed/shared-files-look-changed.md) | B | A deploy makes a running app's files look changed, and locks on a runtime's files cross apps. | fixed |
@@ -507,6 +509,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-left-to-chance](bugs/fixed/tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | fixed |
 | [two-nodes-one-name](bugs/fixed/two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name. | fixed |
 | [wake-not-taken-back](bugs/fixed/wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same. | fixed |
+| [absent-token-revoked-for-good](bugs/fixed/absent-token-revoked-for-good.md) | C | Revoking a token that did not exist kept every later token of that name out of restores. | fixed |
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
@@ -525,6 +528,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
+| [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
