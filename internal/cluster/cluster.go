@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
@@ -55,6 +56,8 @@ type Config struct {
 	Throttle                      func(ctx context.Context, id group.ID, bytes int) error
 	// Weigh, if set, measures a stack's replica.
 	Weigh func(id app.ID) placement.Weight
+	// MarksDir, if set, stands in for marks.Dir.
+	MarksDir string
 	// FS, if set, holds the logs.
 	FS disk.FS
 	// Reserve, if set, has room for the node's own files when its disk is full.
@@ -74,7 +77,8 @@ type Cluster struct {
 	Placement *placement.Placer
 	Repair    *repair.Repairer
 
-	room *room
+	room  *room
+	marks *marks.Table
 }
 
 const (
@@ -101,15 +105,15 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Peers: members.Peers, Members: members, room: room}
+	c := &Cluster{Peers: members.Peers, Members: members, room: room, marks: openMarks(cfg, members.Peers.Self())}
 	var repairer atomic.Pointer[repair.Repairer]
 	onAdded := func() {
 		if r := repairer.Load(); r != nil {
 			r.Nudge()
 		}
 	}
-	if c.Groups, err = startGroups(cfg, groupsDir, members, room, onAdded); err != nil {
-		return nil, errors.Join(err, members.Close())
+	if c.Groups, err = startGroups(cfg, groupsDir, members, c.marks, room, onAdded); err != nil {
+		return nil, errors.Join(err, c.marks.Close(), members.Close())
 	}
 	c.Directory = directory.New(members, c.Groups)
 	c.Directory.CatchUp(ctx)
@@ -178,5 +182,5 @@ func (c *Cluster) Close() error {
 		c.Members.Leave()
 	}
 	c.Directory.Close()
-	return errors.Join(c.Groups.Close(), c.Members.Close())
+	return errors.Join(c.Groups.Close(), c.marks.Close(), c.Members.Close())
 }

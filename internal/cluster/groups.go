@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/statefile"
 )
 
@@ -20,7 +22,7 @@ const (
 )
 
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
-func startGroups(cfg Config, dir string, members *member.List, room *room, onAdded func()) (*group.Host, error) {
+func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.Table, room *room, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
 	reweighing := func(tell func(app.ID)) func(group.ID) {
 		return func(id group.ID) {
@@ -29,7 +31,7 @@ func startGroups(cfg Config, dir string, members *member.List, room *room, onAdd
 		}
 	}
 	host, err := group.NewHost(group.Options{
-		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members},
+		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members}, Marks: logMarks, Gone: members.Removed,
 		Open: func(id group.ID, dir string) (group.Machine, error) {
 			if stack, ok := directory.StackOf(id); ok {
 				return cfg.OpenMachine(stack, dir)
@@ -72,6 +74,15 @@ func startGroups(cfg Config, dir string, members *member.List, room *room, onAdd
 		}
 	}()
 	return host, nil
+}
+
+func openMarks(cfg Config, self peer.ID) *marks.Table {
+	table, err := marks.Open(cmp.Or(cfg.MarksDir, marks.Dir), self.String())
+	if err != nil {
+		cfg.Logger.Warn("cannot mark the logs; each start will be as after a reboot", "error", err)
+		return marks.New()
+	}
+	return table
 }
 
 func forStacks(fn func(app.ID)) func(group.ID) {

@@ -61,7 +61,7 @@ func newNodesAlone(t *testing.T, count int) []*node {
 		name := fmt.Sprint("n", i)
 		nodes[i] = &node{t: t, cfg: cluster.Config{
 			Dir: filepath.Join(dir, name), Key: peertest.Key, Name: name, Machine: name, PeerAddr: peertest.ReserveAddr(t),
-			ProbeGap: 300 * time.Millisecond, RepairAfter: time.Hour, OpenMachine: openTape,
+			ProbeGap: 300 * time.Millisecond, RepairAfter: time.Hour, OpenMachine: openTape, MarksDir: filepath.Join(dir, name+".marks"),
 			Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("on", name),
 		}}
 		t.Cleanup(nodes[i].stop)

@@ -34,6 +34,8 @@ type Status struct {
 	Behind []peer.ID
 	// Unconfirmed says that no quorum answered, so all this may be old. Summary leaves it out.
 	Unconfirmed bool
+	// Awaited then lists the nodes that have yet to vouch for a replica's disk.
+	Awaited []peer.ID
 	// Full has a sentence for each volume that has no room.
 	Full []string
 	// Outdated says that the stack waits to be renewed. Only its home knows.
@@ -54,6 +56,9 @@ func (m *Manager) Status(ctx context.Context, id app.ID) (Status, error) {
 	behind := m.behind(ctx, id)
 	status, err := m.Summary(id)
 	status.Behind, status.Unconfirmed = behind, !confirmed
+	if err == nil && !confirmed {
+		status.Awaited, err = m.Groups.Awaited(ctx, directory.GroupID(id))
+	}
 	return status, err
 }
 

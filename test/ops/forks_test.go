@@ -6,11 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
@@ -18,15 +21,29 @@ import (
 
 const allNotes = "SELECT string_agg(v, ' ' ORDER BY v) FROM notes"
 
-// forkHistory leaves the row "forgotten" on a node that is down, and "new" on the two others.
-func forkHistory(t *testing.T, c *harness.Cluster, alsoForgotten func()) (rolledBack, knowing, unaware *dev.Node) {
+func marksOf(t *testing.T, c *harness.Cluster, n *dev.Node) string {
+	nodes, err := c.API(n).Nodes(c.Context(), client.NodeQuery{})
+	require.NoError(t, err)
+	return filepath.Join(marks.Dir, nodes[slices.IndexFunc(nodes, func(listed client.Node) bool { return listed.Name == n.Name })].ID)
+}
+
+// What becomes of a node's marks when its disk is put back.
+func keepMarks(string, []byte) error             { return nil }
+func loseMarks(path string, _ []byte) error      { return os.Remove(path) }
+func restoreMarks(path string, old []byte) error { return os.WriteFile(path, old, 0o600) }
+
+// rollBack leaves the row "forgotten" only on a node that is down.
+func rollBack(t *testing.T, c *harness.Cluster, alsoForgotten func(), treatMarks func(path string, old []byte) error) (rolledBack, knowing, unaware *dev.Node) {
 	c.Deploy("hello", harness.NodeApp(t, nil))
 	c.SQL("hello", "CREATE TABLE notes AS SELECT 'base' AS v")
 	c.Sleep("hello")
 	rolledBack = c.Owner("hello")
 	knowing, unaware = c.Others(rolledBack)[0], c.Others(rolledBack)[1]
+	marksFile := marksOf(t, c, rolledBack)
 	unaware.Kill()
 	rolledBack.Kill()
+	oldMarks, err := os.ReadFile(marksFile)
+	require.NoError(t, err)
 	groups, snapshot := filepath.Join(rolledBack.Dir, "groups"), filepath.Join(c.Dir, "snapshot")
 	require.NoError(t, exec.Command("cp", "-a", groups, snapshot).Run())
 	c.Restart(rolledBack)
@@ -40,7 +57,60 @@ func forkHistory(t *testing.T, c *harness.Cluster, alsoForgotten func()) (rolled
 	require.NoError(t, os.Rename(filepath.Join(groups, ".identity"), filepath.Join(snapshot, ".identity")))
 	require.NoError(t, os.RemoveAll(groups))
 	require.NoError(t, os.Rename(snapshot, groups))
+	require.NoError(t, treatMarks(marksFile, oldMarks))
 	c.Restart(rolledBack, unaware)
+	return rolledBack, knowing, unaware
+}
+
+func awaitDown(c *harness.Cluster, asked ...*dev.Node) {
+	for _, n := range asked {
+		c.Eventually("a node is listed as down", func() bool {
+			down, _ := c.API(n).Nodes(c.Context(), client.NodeQuery{State: "down"})
+			return len(down) == 1
+		})
+	}
+}
+
+func TestANodeWithAnOldDiskServesNothingUntilTheOneThatKnowsBetterIsBack(t *testing.T) {
+	t.Parallel()
+	for name, treatMarks := range map[string]func(string, []byte) error{"restarted": keepMarks, "rebooted": loseMarks} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, harness.Options{})
+			rolledBack, knowing, unaware := rollBack(t, c, func() {}, treatMarks)
+			require.Equal(t, http.StatusServiceUnavailable, c.Get(rolledBack, "hello", "/").Status)
+			awaitDown(c, rolledBack, unaware)
+			require.Contains(t, c.Tidewell("status", "hello"), knowing.Name+" must vouch")
+			c.Restart(knowing)
+			c.GetPatiently(unaware, "hello", "/")
+			require.Equal(t, "base forgotten", c.SQL("hello", allNotes))
+			require.Empty(t, c.Status("hello").Forks)
+		})
+	}
+}
+
+func TestAfterAPowerLossStatusNamesTheCommandThatGivesUpALostNode(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	c.SQL("hello", "CREATE TABLE notes AS SELECT 'base' AS v")
+	files := []string{marksOf(t, c, c.Nodes[0]), marksOf(t, c, c.Nodes[1]), marksOf(t, c, c.Nodes[2])}
+	for i, n := range c.Nodes {
+		n.Kill()
+		require.NoError(t, os.Remove(files[i]))
+	}
+	c.Restart(c.Nodes[:2]...)
+	awaitDown(c, c.Nodes[:2]...)
+	command := regexp.MustCompile("`tidewell remove (\\w+)`").FindStringSubmatch(c.Tidewell("status", "hello"))
+	require.NotNil(t, command)
+	c.Tidewell("remove", command[1], "--yes")
+	c.GetPatiently(c.Nodes[0], "hello", "/")
+	require.Equal(t, "base", c.SQL("hello", allNotes))
+}
+
+// forkHistory leaves the row "forgotten" on a node that is down, and "new" on the two others. That takes a snapshot of the memory too.
+func forkHistory(t *testing.T, c *harness.Cluster, alsoForgotten func()) (rolledBack, knowing, unaware *dev.Node) {
+	rolledBack, knowing, unaware = rollBack(t, c, alsoForgotten, restoreMarks)
 	c.GetPatiently(rolledBack, "hello", "/")
 	c.SQL("hello", "INSERT INTO notes VALUES ('new')")
 	c.Sleep("hello")

@@ -83,6 +83,9 @@ func (d *Directory) askReplicas(ctx context.Context, req request) (reply, error)
 // unavailable tells a shard that is overrun from one that lacks its quorum: a quorum is up, and one of them was slow.
 func (d *Directory) unavailable(shard Shard, slow bool, lastErr error) error {
 	if slow && d.HasQuorum(shard) {
+		if d.countUp(shard) < len(d.Voters(shard)) {
+			return fmt.Errorf("%w: shard %d: %w, or were rebooted and wait for one that is down", ErrUnavailable, shard, ErrSlow)
+		}
 		return fmt.Errorf("%w: shard %d: %w", ErrUnavailable, shard, ErrSlow)
 	}
 	return fmt.Errorf("%w: shard %d: %s", ErrUnavailable, shard, lastErr.Error())

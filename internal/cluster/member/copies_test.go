@@ -70,7 +70,7 @@ func TestACopiedDiskWaitsForTheOneNeighbourThatKnowsBetter(t *testing.T) {
 	require.NotEqual(t, lists[0].selfID, start(t, older, cfgs[1])[0].selfID)
 }
 
-// These disks are those of a power loss, after which two of three must start. The replicas tell later.
+// These disks are those of a power loss, after which two of three must start. Its replicas then wait by themselves.
 func TestASnapshotStartsWhileItsWitnessIsDown(t *testing.T) {
 	cfgs, lists := startThree(t)
 	stop(t, lists[2], lists[0])

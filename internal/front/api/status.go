@@ -21,6 +21,9 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 		Origin: describeOrigin(found.Origin), Off: found.Release.Off,
 	}
+	for _, id := range found.Awaited {
+		status.Awaited = append(status.Awaited, client.Awaited{Name: a.Cluster.Members.Name(id), ID: id.String()})
+	}
 	if a.Archiver != nil {
 		status.Archive = new(a.Archiver.Status(call.id))
 	}

@@ -18,8 +18,15 @@ import (
 // have met, the members must agree, and each acknowledged item must be in their list or be kept.
 func TestForks(t *testing.T) { forkScenario.check(t) }
 
-var forkScenario = scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int {
-	f := &forkRun{dice: w.Dice("fork")}
+// TestOldDisks is TestForks with a snapshot of the disk alone. Each acknowledged item must be in the list.
+func TestOldDisks(t *testing.T) {
+	scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int { return rollBack(w, false) }}.check(t)
+}
+
+var forkScenario = scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int { return rollBack(w, true) }}
+
+func rollBack(w *sim.World, mayFork bool) int {
+	f := &forkRun{dice: w.Dice("fork"), mayFork: mayFork}
 	f.run = newRun(w, "list", sim.Config{Size: 5, Open: func(p *sim.Process, _ group.ID, dir string) (group.Machine, error) {
 		return grouptest.OpenList(p.FS, dir)
 	}})
@@ -27,7 +34,10 @@ var forkScenario = scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int
 	f.append(1)
 	f.pause()
 	sim.Kill(f.Node(3))
-	restore := f.Node(1).Snapshot()
+	restore := f.Node(1).SnapshotDisk()
+	if mayFork {
+		restore = f.Node(1).Snapshot()
+	}
 	f.goOnWithout(3, 2, 4)
 	sim.LosePower(f.Node(1), f.Node(2), f.Node(4))
 	restore()
@@ -51,11 +61,12 @@ var forkScenario = scenario{seeds: 48, run: func(_ *testing.T, w *sim.World) int
 	f.audit(members.Voters)
 	f.expectDormancy()
 	return len(f.acknowledged)
-}}
+}
 
 type forkRun struct {
 	*run
 	dice         sim.Dice
+	mayFork      bool
 	items        int
 	acknowledged []int
 }
@@ -132,7 +143,9 @@ func (f *forkRun) audit(voters []peer.ID) {
 		}
 	}
 	for _, item := range f.acknowledged {
-		if !slices.Contains(found, item) && !bytes.Contains(tails, forkItem(item)) {
+		if !f.mayFork && !slices.Contains(served, item) {
+			f.Failf("lost write: item %d is not served", item)
+		} else if !slices.Contains(found, item) && !bytes.Contains(tails, forkItem(item)) {
 			f.Failf("lost write: item %d is neither served nor kept", item)
 		}
 	}

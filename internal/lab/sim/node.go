@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/marks"
 )
 
 // Cluster is the nodes of a world, and the network between them.
@@ -42,6 +43,7 @@ type Node struct {
 	cluster *Cluster
 	dice    Dice
 	disk    *disk.Memory
+	marks   *marks.Table
 	dir     string
 
 	process     atomic.Pointer[Process]
@@ -72,7 +74,7 @@ func NewCluster(w *World, cfg Config) *Cluster {
 	c := &Cluster{World: w, Config: cfg, net: network{links: map[[2]peer.ID]*link{}}}
 	for id := peer.ID(1); id <= peer.ID(cfg.Size); id++ {
 		c.Nodes = append(c.Nodes, &Node{
-			ID: id, cluster: c, dice: w.Dice("node", id), disk: disk.NewMemory(), dir: fmt.Sprintf("%s/%d", cfg.RealDir, id),
+			ID: id, cluster: c, dice: w.Dice("node", id), disk: disk.NewMemory(), marks: marks.New(), dir: fmt.Sprintf("%s/%d", cfg.RealDir, id),
 		})
 	}
 	for _, n := range c.Nodes {
@@ -108,6 +110,7 @@ func (n *Node) Start() {
 	var err error
 	p.Groups, err = group.NewHost(group.Options{
 		Dir: n.dir, Self: n.ID, Transport: p, Logger: p.Logger, FS: p.FS, Scheduler: n, Seed: n.dice.Uint64(),
+		Marks: n.marks, Gone: func(id peer.ID) bool { return c.Node(id).destroyed.Load() },
 		// Small limits bring checkpoints, copies and dormancy into every run.
 		Tuning: core.Tuning{
 			Linger: 300 * time.Millisecond, PinnedLinger: 2 * time.Second, CheckpointBytes: 4 << 10, RetainBytes: 512, PacedBytesPerSecond: 4 << 10,
@@ -153,6 +156,7 @@ func LosePower(nodes ...*Node) {
 	Kill(nodes...)
 	for _, n := range nodes {
 		n.disk.LosePower(n.dice.Rand)
+		n.marks = marks.New()
 	}
 }
 

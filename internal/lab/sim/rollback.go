@@ -6,14 +6,24 @@ import (
 	"tidewell/internal/store/group/disk"
 )
 
-// Snapshot copies the node's simulated disk. Calling restore kills the node, and puts that copy back.
+// Snapshot copies the node's simulated disk, and its marks too, so that it cannot tell.
+// Calling restore kills the node, and puts that copy back.
 // Until then, a node that reports a forked history fails the run.
 func (n *Node) Snapshot() (restore func()) {
+	restoreDisk, marks := n.SnapshotDisk(), n.marks.Snapshot()
+	return func() {
+		restoreDisk()
+		n.cluster.Notef("disk of node %d goes back", n.ID)
+		n.cluster.rolledBack.Store(true)
+		n.marks = marks
+	}
+}
+
+// SnapshotDisk is Snapshot of the disk alone. No history may fork.
+func (n *Node) SnapshotDisk() (restore func()) {
 	copied := n.disk.Snapshot()
 	return func() {
 		Kill(n)
-		n.cluster.Notef("disk of node %d goes back", n.ID)
-		n.cluster.rolledBack.Store(true)
 		n.disk = copied
 		n.disk.LosePower(n.dice.Rand)
 	}

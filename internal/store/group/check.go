@@ -221,24 +221,28 @@ func (cs *checks) begin(s *slot, farewell []peer.ID) {
 			question, nodes = wire.Message{Kind: wire.Destroy, Group: string(s.id), Status: own.Ending}, farewell
 		}
 		nodes = slices.DeleteFunc(nodes, func(id peer.ID) bool { return id == h.opts.Self })
+		d := s.doubt
 		h.spawn(func() {
-			h.surveys.begin(question, nodes, answerTimeout, nil, func(got reports) { cs.widen(s, question, own, got) })
+			h.surveys.begin(question, nodes, answerTimeout, nil, func(got reports) { cs.widen(s, d, question, own, got) })
 		})
 	})
 }
 
 // widen also asks the members that only the answers have named, then concludes.
-func (cs *checks) widen(s *slot, question wire.Message, own wire.Status, got reports) {
+func (cs *checks) widen(s *slot, d *doubt, question wire.Message, own wire.Status, got reports) {
 	got[cs.host.opts.Self] = own
 	newest := got.newestMembers()
 	named := slices.Concat(newest.All(), maps.Clone(got).takeRivals(own).newestMembers().All())
 	unasked := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(named))), func(id peer.ID) bool { return got.answered(id) || own.Members.Has(id) })
 	cs.host.surveys.begin(question, unasked, answerTimeout, nil, func(more reports) {
 		if maps.Copy(got, more); got.newestMembers().Index > newest.Index {
-			cs.widen(s, question, own, got)
-		} else {
-			cs.end(s.id, s.reconcile(got), got)
+			cs.widen(s, d, question, own, got)
+			return
 		}
+		s.mu.Lock()
+		s.hearVouchers(d, own, got)
+		s.mu.Unlock()
+		cs.end(s.id, s.reconcile(got), got)
 	})
 }
 

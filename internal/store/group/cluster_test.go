@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/grouptest"
+	"tidewell/internal/store/group/marks"
 )
 
 const testGroup group.ID = "app-test.1"
@@ -39,12 +40,13 @@ type node struct {
 	id      peer.ID
 	cluster *cluster
 	disk    *disk.Memory
+	marks   *marks.Table
 	inbox   chan func(*group.Host)
 
 	host           atomic.Pointer[group.Host]
 	onDisk         atomic.Pointer[func(op, path string) error]
 	onOpen         atomic.Pointer[func()] // runs as a machine is opened
-	offline        atomic.Bool
+	offline, gone  atomic.Bool
 	atFloor        atomic.Bool // it has no room for new replicas
 	added, removed atomic.Int64
 	dials          atomic.Int64
@@ -57,7 +59,7 @@ func inCluster(t *testing.T, size int, test func(c *cluster)) {
 		stop := make(chan struct{})
 		defer close(stop)
 		for id := peer.ID(1); id <= peer.ID(size); id++ {
-			c.nodes[id] = &node{id: id, cluster: c, disk: disk.NewMemory(), inbox: make(chan func(*group.Host), 4096)}
+			c.nodes[id] = &node{id: id, cluster: c, disk: disk.NewMemory(), marks: marks.New(), inbox: make(chan func(*group.Host), 4096)}
 		}
 		for _, n := range c.nodes {
 			go n.deliver(stop)
@@ -95,7 +97,8 @@ func (n *node) start() {
 		return nil
 	})
 	host, err := group.NewHost(group.Options{
-		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning,
+		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning, Marks: n.marks,
+		Gone:   func(id peer.ID) bool { return n.cluster.nodes[id] != nil && n.cluster.nodes[id].gone.Load() },
 		Logger: slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
 		Open: func(_ group.ID, dir string) (group.Machine, error) {
 			if hook := n.onOpen.Load(); hook != nil {
@@ -126,6 +129,7 @@ func (n *node) kill() {
 
 func (n *node) losePower(seed uint64) {
 	n.kill()
+	n.marks = marks.New()
 	n.disk.LosePower(rand.New(rand.NewPCG(seed, uint64(n.id))))
 }
 

@@ -174,6 +174,7 @@ func TestLostMachineIsRebuiltAndStillVotes(t *testing.T) {
 				c.write(1, 0, 5)
 				c.requireDormant()
 				c.nodes[3].kill()
+				c.nodes[3].gone.Store(true)
 				damage(c)
 				c.nodes[2].losePower(1)
 				c.nodes[2].start()

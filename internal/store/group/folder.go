@@ -179,6 +179,11 @@ func (s *slot) publish(staged string, log *wal.Contents) error {
 		return err
 	}
 	s.mu.Lock()
+	if s.onDisk && !s.logLost {
+		s.noteStored(log)
+	} else {
+		s.trust(log)
+	}
 	s.setOnDisk(true)
 	s.logLost, s.machineLost, s.nameUnsynced, s.failure = false, false, true, nil
 	s.stored, s.lastMembers = storedStatus(log), log.Members
@@ -289,7 +294,7 @@ func (s *slot) discard() error {
 // forget follows the loss of the replica's folder. The caller holds s.mu.
 func (s *slot) forget() {
 	s.setOnDisk(false)
-	s.logLost, s.machineLost, s.failure = false, false, nil
+	s.logLost, s.machineLost, s.failure, s.doubt = false, false, nil, nil
 	s.forgotten++
 	s.noteTie(false)
 }

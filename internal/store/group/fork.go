@@ -108,9 +108,13 @@ func (s *slot) rewind(rival wire.Status) error {
 	if !ok {
 		return nil
 	}
-	err = file.Rewrite(own.Rewound(through), true)
+	own = own.Rewound(through)
+	err = file.Rewrite(own, true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err == nil {
+		s.noteStored(&own)
+	}
 	s.stored, s.mandate = nil, core.Mandate{}
 	s.noteTie(false)
 	return err

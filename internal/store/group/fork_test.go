@@ -14,17 +14,17 @@ import (
 )
 
 // rollBack writes two records, and lets nodes 1 and 2 go on without node 3. It ends with node 2 away,
-// and node 1 on a disk from before that.
+// and node 1 on a disk and marks from before that.
 func (c *cluster) rollBack(forgotten func()) {
 	c.create(1, 2, 3)
 	c.write(1, 0, 2)
 	time.Sleep(time.Minute)
 	c.nodes[3].kill()
-	snapshot := c.nodes[1].disk.Snapshot()
+	snapshot, marks := c.nodes[1].disk.Snapshot(), c.nodes[1].marks.Snapshot()
 	forgotten()
 	c.nodes[2].kill()
 	c.nodes[1].kill()
-	c.nodes[1].disk = snapshot
+	c.nodes[1].disk, c.nodes[1].marks = snapshot, marks
 	c.nodes[1].start()
 	c.nodes[3].start()
 }

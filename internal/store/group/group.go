@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/statefile"
 )
 
@@ -111,7 +112,11 @@ type Options struct {
 	SpareBytes func(id ID, arrivedBytes int64) (int64, error)
 	// Reserve, if set, has room for the marker that a replica leaves when it is removed from a full disk.
 	Reserve *statefile.Reserve
-	Logger  *slog.Logger
+	// Marks must not go back in time with Dir. Without them, every start is as one after a reboot.
+	Marks *marks.Table
+	// Gone, if set, reports whether a node has been given up for good. It must not block.
+	Gone   func(peer.ID) bool
+	Logger *slog.Logger
 
 	// The rest is for tests and simulations. Zero values mean the real thing.
 	FS        disk.FS

@@ -84,7 +84,7 @@ func (g *Handle) LeadWith(ctx context.Context, record []byte) (index uint64, ver
 func (g *Handle) lead(ctx context.Context, record []byte) (index uint64, verdict any, err error) {
 	var request *core.Request
 	begin := func(c *core.Core) {
-		if g.slot.tiedAt.IsZero() {
+		if g.slot.seekVouchers(); g.slot.tiedAt.IsZero() {
 			request = c.Lead(record)
 		} else {
 			request = core.Failed(ErrForked)

@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 )
@@ -51,6 +52,10 @@ func NewHost(opts Options) (*Host, error) {
 	opts.FS = cmp.Or[disk.FS](opts.FS, disk.OS{})
 	opts.Scheduler = cmp.Or[Scheduler](opts.Scheduler, realScheduler{})
 	opts.Tuning = cmp.Or(opts.Tuning, core.DefaultTuning)
+	opts.Marks = cmp.Or(opts.Marks, marks.New())
+	if opts.Gone == nil {
+		opts.Gone = func(peer.ID) bool { return false }
+	}
 	opts.Seed = cmp.Or(opts.Seed, rand.Uint64())
 	h := &Host{opts: opts, slots: map[ID]*slot{}, life: opts.Seed ^ uint64(opts.Scheduler.Now().UnixNano())}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -1,5 +1,3 @@
-//go:build long
-
 package group_test
 
 import (
@@ -9,10 +7,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
 )
 
-// See journal/bugs/open/cramped-learner-spins.md.
-func TestALearnerWithoutRoomIsStillTriedEverySecond(t *testing.T) {
+func TestASnapshotWithTheMemoryLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		c.rollBack(c.forgettable(1))
+		g := c.open(1)
+		defer g.Close()
+		known.Bug(c.t, "resumed-snapshot-forks", func(t known.T) { require.Error(t, g.Lead(c.ctx())) })
+	})
+}
+
+func TestALearnerWithoutRoomIsTriedLessAndLess(t *testing.T) {
 	inCluster(t, 4, func(c *cluster) {
 		c.create(1, 2, 3)
 		c.write(1, 0, 3)
@@ -32,7 +41,7 @@ func TestALearnerWithoutRoomIsStillTriedEverySecond(t *testing.T) {
 			return int(learner.dials.Load() - before)
 		}
 		time.Sleep(10 * time.Minute)
-		require.Greater(t, triesInAMinute(), 20, "the bug has gone: make this a test of the fix, and close its entry")
+		known.Bug(c.t, "cramped-learner-spins", func(t known.T) { require.Less(t, triesInAMinute(), 5) })
 
 		learner.hookDisk(nil)
 		time.Sleep(time.Minute)

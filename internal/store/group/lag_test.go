@@ -60,6 +60,7 @@ func TestPowerLossAtEachStepOfAPatch(t *testing.T) {
 			n.hookDisk(nil)
 			n.losePower(uint64(step))
 			c.nodes[1].kill()
+			c.nodes[1].gone.Store(true)
 			n.start()
 			c.open(3).Close()
 			c.write(2, 203, 1)

@@ -80,6 +80,7 @@ func (s *slot) receive(from peer.ID, m *wire.Message) {
 	defer s.mu.Unlock()
 	switch {
 	case s.live != nil:
+		s.seekVouchers()
 		s.live.run(func(c *core.Core) { c.Step(from, m) })
 	case s.unloadable() != nil && len(s.jobs) == 0:
 		s.refuse(from, m)

@@ -37,7 +37,8 @@ func (s *slot) reconcile(got reports) bool {
 	if len(rivals) > 0 {
 		return false
 	}
-	var differ, silent, led, missedChange bool
+	var silent, led, missedChange bool
+	differ := s.doubt != nil && len(s.awaited()) == 0
 	for _, id := range members.All() {
 		status := got[id]
 		if !got.answered(id) {
@@ -57,12 +58,12 @@ func (s *slot) reconcile(got reports) bool {
 	}
 	switch leader := got.leader(); {
 	case !differ:
-		return !silent
+		return !silent && s.doubt == nil
 	case got[leader].NeedsCopy && best != 0:
 		s.nudge(best) // that leader has no copy to give
 	case leader != 0:
 		s.nudge(leader)
-		return own.Whole() && leader != self // a leader checks for itself if it leaves a straggler
+		return own.Whole() && s.doubt == nil && leader != self // a leader checks for itself if it leaves a straggler
 	case best != 0 && !led:
 		s.nudge(best)
 	}

@@ -59,7 +59,11 @@ func startReplica(s *slot, log *wal.Log, stored wal.Contents) error {
 	} else {
 		r.spawn(func() { r.openMachine(stored.LastRecord, stored.Last().Index) })
 	}
-	r.run(func(c *core.Core) { c.Pin(s.pins > 0) })
+	r.run(func(c *core.Core) {
+		c.Pin(s.pins > 0)
+		c.SetDoubt(s.mayHaveForgotten())
+	})
+	s.seekVouchers()
 	return nil
 }
 
@@ -195,7 +199,7 @@ func (r *replica) write(write core.Write) {
 			err = r.log.Append(write.Contents)
 		}
 		if err == nil {
-			r.finish(nil, (*core.Core).Written)
+			r.written(&write)
 		}
 		more = false
 		r.finish(err, func(c *core.Core) {
@@ -203,6 +207,16 @@ func (r *replica) write(write core.Write) {
 			r.writing = more
 		})
 	}
+}
+
+func (r *replica) written(write *core.Write) {
+	s := r.slot
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.live == r && !write.Note {
+		s.noteStored(&write.Contents)
+	}
+	r.run((*core.Core).Written)
 }
 
 func (r *replica) apply(records []core.Record) {

@@ -81,6 +81,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 	s.mu.Lock()
 	if s.stored = nil; err == nil {
 		s.lastMembers = fresh.Members
+		s.trust(&fresh)
 	}
 	s.noteTie(false)
 	s.mu.Unlock()

@@ -48,6 +48,7 @@ type slot struct {
 	missed      *wal.Members // the newest members that other nodes have named
 	stored      *wire.Status // of the unloaded replica; nil until read
 	mandate     core.Mandate // of a replica that has rested, until it is loaded
+	doubt       *doubt       // nil unless its log may be an old one
 
 	kept     []Fork    // only jobs change it, so they read it without the lock
 	tiedAt   time.Time // zero unless it has rivals, and no side has a quorum
@@ -233,6 +234,7 @@ func (s *slot) start() error {
 		return err
 	}
 	s.failure = nil
+	s.noteRead(&stored)
 	return startReplica(s, log, stored)
 }
 

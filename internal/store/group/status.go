@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
@@ -58,6 +59,7 @@ func (s *slot) readStatus() error {
 	}
 	s.stored, s.machineLost = storedStatus(&log), s.machineLost || machineLost
 	s.lastMembers = log.Members
+	s.noteRead(&log)
 	if log.Checkpoint < log.Commit && !s.machineLost && s.unloadable() == nil {
 		s.enqueue(s.load) // it was stopped short of a checkpoint: spare its next wake the replay
 	}
@@ -106,7 +108,11 @@ func (s *slot) report(to peer.ID, m *wire.Message) {
 		if err != nil {
 			return
 		}
+		status.Awaits = s.awaited()
 		s.host.send(to, &wire.Message{Kind: wire.Report, Group: m.Group, Round: m.Round, Status: &status})
+		if slices.Contains(status.Awaits, to) {
+			s.seekVouchers()
+		}
 		if m.Kind == wire.Ask && s.onDisk && m.Status.Members.Index > status.Members.Index {
 			s.host.checks.add(s.id, to) // the members that this replica knows may all have left
 		} else if m.Kind == wire.Ask && status.Lineage().Forked(m.Status.Lineage()) {

@@ -29,6 +29,9 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	if status.Unconfirmed {
 		doubts = append(doubts, "no quorum of its replicas answers, so this may be old")
 	}
+	for _, n := range status.Awaited {
+		doubts = append(doubts, fmt.Sprintf("%s must vouch for another replica's disk: start it, or give it up for good with `tidewell remove %s`", n.Name, n.ID))
+	}
 	redis := "volatile"
 	if bytes, durable := status.DiskUsedBytes[app.Cache]; durable {
 		redis = fmt.Sprintf("durable, with a file of %d MiB", bytes>>20)

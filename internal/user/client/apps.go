@@ -39,11 +39,12 @@ type App struct {
 // Status describes one app.
 type Status struct {
 	App
-	Parts map[app.Part]app.State `json:"parts"`
-	ID    app.ID                 `json:"id"`
-	URL   string                 `json:"url"`
-	Epoch uint64                 `json:"epoch"`
-	Level int                    `json:"level"` // the stack's format level
+	Parts   map[app.Part]app.State `json:"parts"`
+	ID      app.ID                 `json:"id"`
+	URL     string                 `json:"url"`
+	Epoch   uint64                 `json:"epoch"`
+	Level   int                    `json:"level"` // the stack's format level
+	Awaited []Awaited              `json:"awaited,omitempty"`
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
 	// Unconfirmed says that no quorum of the replicas answered, so all this may be old.
@@ -138,4 +139,10 @@ func (c *Client) AddDomain(ctx context.Context, name, domain string) error {
 func (c *Client) RemoveDomain(ctx context.Context, name, domain string) error {
 	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
 	return err
+}
+
+// Awaited is a node that must answer, or be removed, before a replica whose disk may be an old one can vote.
+type Awaited struct {
+	Name string `json:"name"`
+	ID   string `json:"id"`
 }

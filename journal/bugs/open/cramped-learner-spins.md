@@ -8,4 +8,4 @@ Status: open. Rank C.
 
 **Cause.** Repair gives the job up (`repair/room.go`), but the node stays a learner while there is no better one. Its leader offers it a copy again and again, and `fetchCopy` rests one second after a failure.
 
-**Test.** `TestALearnerWithoutRoomIsStillTriedEverySecond` in `internal/store/group`, with the tag `long`, passes only while the tries go on. It leaves repair out.
+**Test.** `TestALearnerWithoutRoomIsTriedLessAndLess`, an expected failure. It leaves repair out.

@@ -3,8 +3,6 @@ package core
 import (
 	"math"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/wire"
 )
@@ -112,10 +110,7 @@ func (c *Core) answerConfirm(from peer.ID, m *wire.Message) {
 
 func (c *Core) confirmedBy(from peer.ID, m *wire.Message) {
 	if m.Term > c.state.Term {
-		// Any answer from a later term makes Raft step down.
-		_ = c.raft.Step(&raftpb.Message{
-			Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(from)), To: new(uint64(c.cfg.Self)), Term: new(m.Term),
-		})
+		c.enterTerm(from, m.Term)
 	} else if r := c.reign; r != nil && m.Term == r.term && r.followers[from] != nil && m.Round <= r.rounds.begun {
 		r.followers[from].round = max(r.followers[from].round, m.Round)
 	}

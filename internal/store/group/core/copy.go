@@ -93,7 +93,7 @@ func (c *Core) BeginCopy(to peer.ID, since uint64) *Copy {
 		cp.Vouched = Failed(fmt.Errorf("node %v is not a member", to))
 	case c.cfg.MachineLost:
 		cp.Vouched = Failed(ErrDamaged)
-	case c.patch != nil:
+	case c.patch != nil || c.reign == nil && c.doubt.Unbounded:
 		cp.Vouched = Failed(errors.New("replica is catching up"))
 	case cp.paired:
 		cp.Vouched = Failed(nil)

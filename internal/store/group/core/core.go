@@ -109,6 +109,7 @@ type Core struct {
 	leaderSeenAt time.Time
 	leaderPinned bool
 	campaign     campaign
+	doubt        Doubt
 	reign        *reign // nil unless this replica leads
 
 	writes     writes

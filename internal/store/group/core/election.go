@@ -100,6 +100,10 @@ func (c *Core) pursueLeadership() {
 		*k = campaign{ballots: k.ballots, refused: k.refused}
 		return
 	}
+	if c.doubt.Unbounded {
+		k.retryAt = time.Time{}
+		return
+	}
 	if members := c.state.Members; !members.Votes(c.cfg.Self) {
 		c.notices.Doubt = true
 		c.endCampaign(&Behind{Node: members.Voters[0]})

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // Step takes a message from another node.
 func (c *Core) Step(from peer.ID, m *wire.Message) {
+	if c.doubt.Unbounded {
+		return
+	}
 	if m.Kind == wire.Report {
 		if m.Status.Presence == wire.Absent {
 			c.offerCopy(from)
@@ -79,9 +83,14 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 		c.probing = m.GetReject()
 	case raftpb.MsgHeartbeatResp:
 		c.probing = true
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		m = c.doubt.screen(m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if m.GetReject() {
 			c.refusedBy(from, envelope)
+		} else if c.log.last().Before(c.doubt.Last) { // it may not back itself
+			c.campaign.ahead = cmp.Or(c.campaign.ahead, c.doubt.Holder)
+			return
 		} else if m.GetType() == raftpb.MsgPreVoteResp && c.resumedBy(from, envelope.Term) {
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/wal"
 )
 
@@ -88,6 +89,7 @@ type Status struct {
 	History   wal.History  `cbor:"11,keyasint,omitempty"`
 	LastWrite uint64       `cbor:"12,keyasint,omitempty"`
 	Ending    *Status      `cbor:"13,keyasint,omitempty"` // if destroyed: of the replica that gave the order
+	Awaits    []peer.ID    `cbor:"14,keyasint,omitempty"` // in a Report: it does not vote until these have vouched for it
 }
 
 // Whole reports whether there is a replica, and neither its log nor its machine is known to be damaged.
