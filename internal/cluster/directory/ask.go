@@ -168,6 +168,17 @@ func (d *Directory) rank(id peer.ID) int {
 // HasQuorum reports whether gossip lists most of a shard's nodes as up.
 func (d *Directory) HasQuorum(shard Shard) bool { return 2*d.countUp(shard) > len(d.Voters(shard)) }
 
+// CanConfirm is HasQuorum for a name's shard. If one of its nodes is down it also asks, as the others may be waiting for that one.
+func (d *Directory) CanConfirm(ctx context.Context, name string) bool {
+	if shard := ShardOfName(name); !d.HasQuorum(shard) || d.countUp(shard) == len(d.Voters(shard)) {
+		return d.HasQuorum(shard)
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	_, err := d.Lookup(ctx, name)
+	return err == nil || errors.Is(err, ErrNotFound)
+}
+
 func (d *Directory) countUp(shard Shard) (up int) {
 	for _, id := range d.Voters(shard) {
 		if d.rank(id) < absent {

@@ -151,7 +151,7 @@ func (c caller) mayUse(entry directory.App) error {
 // One that only reads does with a hint while the name's shard has no quorum, as a request does.
 func (a *API) namedApp(r *http.Request) (*route.Home, error) {
 	name, find := r.PathValue("name"), a.Router.Refresh
-	if r.Method == http.MethodGet && !a.Cluster.Directory.HasQuorum(directory.ShardOfName(name)) {
+	if r.Method == http.MethodGet && !a.Cluster.Directory.CanConfirm(r.Context(), name) {
 		find = a.Router.Guess
 	}
 	home, err := find(r.Context(), name)
