@@ -96,7 +96,7 @@ func TestDirectory(t *testing.T) {
 		nodes[2].stop()
 		kept := nodes[0].deploy("kept")
 		eventually(t, func(c *assert.CollectT) {
-			_, err := a.HintApp(ctx, "kept")
+			_, err := a.Peek(ctx, directory.AppKey("kept")) // a hint would fall back on the leader
 			require.NoError(c, err)
 		})
 		for _, n := range nodes[:2] { // a second write brings the first one's commit to both
