@@ -25,6 +25,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
 | Data and ownership | [mending-the-redis-file](design/mending-the-redis-file.md) | Redis's own repair can leave a transaction open, so the node takes unfinished ones out first. |
+| Data and ownership | [old-disks](design/old-disks.md) | A mark in the machine's memory shows that a log is current; without one, the other voters must bound what it can have forgotten. |
 | Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
@@ -171,6 +172,7 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [absent-founder-cannot-vote](bugs/open/absent-founder-cannot-vote.md) | A | An app that was made while a node was down does not survive one more fault. | open |
 | [damaged-point-stops-copies](bugs/open/damaged-point-stops-copies.md) | A | A bad block in an old point keeps a last replica from being copied or recovered. | open |
+| [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
@@ -235,7 +237,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [nothing-scrubs](bugs/fixed/nothing-scrubs.md) | A10 | Damage to blocks that no program reads could add up unseen, until no replica had a good copy. | fixed |
 | [old-disk-picks-witnesses](bugs/fixed/old-disk-picks-witnesses.md) | A10 | A node on an old disk, or without its list of nodes, vouched for itself. | fixed |
 | [second-cluster](bugs/fixed/second-cluster.md) | A10 | A first node that was drained, wiped and started again founded a second cluster. | fixed |
-| [unseen-rollback](bugs/fixed/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | closed |
+| [unseen-rollback](bugs/fixed/unseen-rollback.md) | A10 | A node that is put back to a snapshot of its whole disk can lose acknowledged writes, if the only neighbour that knows better is down. | fixed |
 | [upload-outlives-request](bugs/fixed/upload-outlives-request.md) | A11 | An upload that was answered 202 was cut, a broken one looked whole, and an upgraded connection lost its end | fixed |
 | [deploy-loses-job](bugs/fixed/deploy-loses-job.md) | A12 | A deploy or restart lost a running Sidekiq job | fixed |
 | [files-change-in-sleep](bugs/fixed/files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory. | fixed |
