@@ -174,6 +174,8 @@ func (n *node) onceWired(callback func(app.ID)) func(app.ID) {
 func (n *node) fetchBundle(id app.ID, release app.Release) {
 	if _, err := n.bundles.Ensure(n.ctx, release.Bundle, n.stacks.Replicas(id)); err != nil && n.ctx.Err() == nil {
 		n.logger.Warn("release files are not here yet", "stack", id, "version", release.Version, "error", err)
+	} else if err == nil && release.Static != "" {
+		_, _ = n.bundles.Listing(n.ctx, release.Bundle) // ahead of the first request, which tries again
 	}
 }
 

@@ -1,21 +1,62 @@
 package site
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/stack/bundle"
 )
 
+func stored(t *testing.T, dir string) Files {
+	store, err := bundle.Open(filepath.Join(t.TempDir(), ".node"), nil)
+	require.NoError(t, err)
+	var archive bytes.Buffer
+	require.NoError(t, bundle.Pack(&archive, dir, nil))
+	digest, err := store.Put(&archive, "")
+	require.NoError(t, err)
+	files := Files{Mend: func() { _, _ = store.Mend(t.Context(), digest, nil, 0) }}
+	files.Dir, _ = store.Dir(digest)
+	files.Listing, err = store.Listing(t.Context(), digest)
+	require.NoError(t, err)
+	return files
+}
+
+func siteOf(t *testing.T, content fstest.MapFS) Files {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, content))
+	return stored(t, dir)
+}
+
 func siteWith(t *testing.T, name string) Files {
-	dir := filepath.Join(t.TempDir(), ".node")
-	require.NoError(t, os.CopyFS(dir, fstest.MapFS{name: {Data: []byte("text")}}))
-	return Files{Dir: dir}
+	return siteOf(t, fstest.MapFS{name: {Data: []byte("text")}})
+}
+
+func TestNoDamagedByteIsServed(t *testing.T) {
+	text := strings.Repeat("0123456789", bundle.BlockBytes/4)
+	for name, damaged := range map[string]string{"first block": "x" + text[1:], "last block": text[:len(text)-1] + "x", "cut": text[:bundle.BlockBytes], "lost": ""} {
+		files := siteOf(t, fstest.MapFS{"a.txt": {Data: []byte(text)}})
+		require.NoError(t, os.Remove(files.Dir+"/a.txt"))
+		if damaged != "" {
+			require.NoError(t, os.WriteFile(files.Dir+"/a.txt", []byte(damaged), 0o644))
+		}
+		helpless := files
+		helpless.Mend = func() {}
+		if got := get(helpless, "/a.txt"); got.Code != http.StatusServiceUnavailable {
+			require.True(t, strings.HasPrefix(text, got.Body.String()), name)
+			require.Equal(t, strconv.Itoa(len(text)), got.Header().Get("Content-Length"), "a client must see that it is cut")
+		}
+		require.True(t, text == get(files, "/a.txt").Body.String(), name)
+	}
 }
 
 func get(files Files, path string) *httptest.ResponseRecorder {
@@ -26,9 +67,7 @@ func get(files Files, path string) *httptest.ResponseRecorder {
 
 func TestLinksShowNoHiddenFile(t *testing.T) {
 	for folder, want := range map[string]int{".keys": 404, "keys": 200, ".well-known": 200} {
-		files := siteWith(t, folder+"/a")
-		require.NoError(t, os.Symlink(folder, files.Dir+"/folder"))
-		require.NoError(t, os.Symlink("folder/a", files.Dir+"/file"))
+		files := siteOf(t, fstest.MapFS{folder + "/a": {}, "folder": {Data: []byte(folder), Mode: os.ModeSymlink}, "file": {Data: []byte("folder/a"), Mode: os.ModeSymlink}})
 		require.Equal(t, []int{want, want}, []int{get(files, "/folder/a").Code, get(files, "/file").Code}, folder)
 	}
 }

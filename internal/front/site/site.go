@@ -10,35 +10,55 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
-	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tidewell/internal/app"
+	"tidewell/internal/damage"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 )
 
 // Finder returns a function that gives the handler of an app's site, or nil if the app is none.
 // It asks a quorum each time, so that no release is served once its successor has been confirmed.
-func Finder(stacks *stack.Manager, bundles *bundle.Store) func(context.Context, stack.Ask) (http.Handler, error) {
+func Finder(stacks *stack.Manager, bundles *bundle.Store, mend func(id app.ID, release app.Release, maxAge time.Duration)) func(context.Context, stack.Ask) (http.Handler, error) {
+	var mends singleflight.Group
 	return func(ctx context.Context, ask stack.Ask) (http.Handler, error) {
 		release, isSite, err := stacks.Site(ctx, ask)
 		if !isSite || err != nil {
 			return nil, err
 		}
 		dir, err := bundles.Ensure(ctx, release.Bundle, stacks.Replicas(ask.ID))
-		return Files{Dir: dir, Version: release.Bundle[:16], IsApp: release.Static == app.StaticApp}, stack.Unavailable(err)
+		if err != nil {
+			return nil, stack.Unavailable(err)
+		}
+		files := Files{Dir: dir, Version: release.Bundle[:16], IsApp: release.Static == app.StaticApp}
+		files.Mend = func() {
+			select {
+			case <-mends.DoChan(release.Bundle, func() (any, error) { mend(ask.ID, release, 0); return nil, nil }):
+			case <-time.After(mendPatience):
+			}
+		}
+		if files.Listing, err = bundles.Listing(ctx, release.Bundle); err != nil && !damage.Unsure(err) {
+			files.Mend()
+			files.Listing, err = bundles.Listing(ctx, release.Bundle)
+		}
+		return files, stack.Unavailable(err)
 	}
 }
+
+// mendPatience is how long a request waits for a mend, which then carries on.
+const mendPatience = 2 * time.Second
 
 // Files is one release of a site.
 type Files struct {
 	Dir string
+	// Listing says what Dir must hold, and Mend tries to make it so.
+	Listing *bundle.Listing
+	Mend    func()
 	// Version changes whenever a file does.
 	Version string
 	// IsApp gives index.html for any page that has no file, as a script there draws it.
@@ -62,7 +82,7 @@ func (f Files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (f Files) answer(w http.ResponseWriter, r *http.Request) error {
 	asked := path.Clean("/" + r.URL.Path)
 	name, isFolder := cmp.Or(asked[1:], "."), asked == "/" || strings.HasSuffix(r.URL.Path, "/")
-	if isHidden(name) {
+	if app.IsHiddenInSite(name) {
 		return f.notFound(w, r)
 	}
 	index := path.Join(name, "index.html")
@@ -92,37 +112,6 @@ func (f Files) answer(w http.ResponseWriter, r *http.Request) error {
 	}
 	return f.notFound(w, r)
 }
-
-// isHidden is true for names such as .env.
-func isHidden(name string) bool {
-	return name != "." && strings.Contains(strings.Replace("/"+name, "/.well-known/", "/", 1), "/.")
-}
-
-// open gives fs.ErrNotExist only if the site has no such file to show.
-func (f Files) open(name string) (*os.File, error) {
-	root, err := os.OpenRoot(f.Dir)
-	if err != nil {
-		return nil, errUnreadable
-	}
-	defer root.Close()
-	info, err := root.Stat(name)
-	errno, _ := errors.AsType[syscall.Errno](err) // zero for a link that leaves the site
-	if !slices.Contains([]syscall.Errno{0, syscall.ENOENT, syscall.ENOTDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EINVAL}, errno) {
-		return nil, err
-	} else if err != nil || !info.Mode().IsRegular() {
-		return nil, fs.ErrNotExist
-	}
-	top, topErr := filepath.EvalSymlinks(f.Dir)
-	target, err := filepath.EvalSymlinks(filepath.Join(top, name)) // Stat has shown that it stays within
-	if topErr != nil || err != nil {
-		return nil, errUnreadable
-	} else if isHidden(strings.TrimPrefix(target, top+"/")) {
-		return nil, fs.ErrNotExist
-	}
-	return root.Open(name)
-}
-
-var errUnreadable = errors.New("the site's folder cannot be read")
 
 func (f Files) notFound(w http.ResponseWriter, r *http.Request) error {
 	page, err := f.open("404.html")

@@ -28,7 +28,8 @@ func TestPathsLeadToFilesWithinTheSite(t *testing.T) {
 		}
 		return fmt.Sprint(w.Code, " ", w.Body)
 	}
-	pages, app := Files{Dir: dir, Version: "1"}, Files{Dir: dir, Version: "2", IsApp: true}
+	pages, app := stored(t, dir), stored(t, dir)
+	pages.Version, app.Version, app.IsApp = "1", "2", true
 	for path, want := range map[string]string{
 		"/": "200 index.html", "/about": "200 about.html", "/blog/": "200 blog/index.html", "//blog?a=1": "to /blog/?a=1", "/.well-known/x": "200 .well-known/x",
 		"/bare/": "404 404.html", "/.env": "404 404.html", "/out": "404 404.html", "/../secret": "404 404.html", "/users/7": "404 404.html",

@@ -7,6 +7,7 @@
 //	DIR/v1/<digest>/files/            the archive unpacked, the same on every node
 //	DIR/v1/<digest>/masks/           if it shares files; see package mask
 //	DIR/v1/<digest>/checked           empty, as old as the last check; see Mend
+//	DIR/v1/<digest>/listing.gz        sums of a site's files; see Listing
 //	DIR/tmp/                          work in progress, emptied at start
 //
 // A bundle that a node has made may borrow files from others, which are then kept, copied and
@@ -68,6 +69,8 @@ type Store struct {
 	opened           time.Time
 	holds            sync.Map // each *hold
 	lineages         sync.Map // by digest
+	listings         *lru.Cache[string, *Listing]
+	lists            singleflight.Group
 	sizes            *lru.Cache[string, int64]
 
 	// collecting keeps Collect from removing a bundle between the check that it
@@ -80,6 +83,7 @@ type Store struct {
 func Open(dir string, peers *peer.Transport) (*Store, error) {
 	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), peers: peers, opened: time.Now()}
 	s.sizes, _ = lru.New[string, int64](4096) // fails only for a size below 1
+	s.listings, _ = lru.New[string, *Listing](4096)
 	s.Discard(s.scratch)
 	if err := errors.Join(os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755)); err != nil {
 		return nil, fmt.Errorf("open release store: %w", err)
