@@ -419,6 +419,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
 | [site-answers-depend-on-node](bugs/fixed/site-answers-depend-on-node.md) | B | A site's types and 404s depended on the state of its node. | fixed |
 | [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
+| [site-serves-damaged-file](bugs/fixed/site-serves-damaged-file.md) | B | A site's replica served damaged files with 200, and lost ones as 404. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
