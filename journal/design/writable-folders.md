@@ -40,6 +40,6 @@ A folder that equals its stock is exchanged whole. These were weighed by reading
 | Replace files beside a running version, with leases | It may open a file between the look and the rename. Dropped: files change only while no program has the volume |
 | `RENAME_EXCHANGE` of the folder | Mounts follow the old folder, and an image's `/data` cannot be renamed |
 | **Park the entries, move the new ones in, and record each phase** | Can be undone from any step. Costs room for both sets until the deploy is decided |
-| Undo whenever an earlier version starts | A restored backup has a later version's record, and would lose its writes. So only the deploy that has failed undoes a folder that was written. After a crash such a folder stays, and is the app's |
+| Undo whenever an earlier version starts | A restored backup has a later version's record, and would lose its writes. So a folder that was written is undone only by the deploy that has failed, or [while the bundle beside which it was tried is current](../bugs/fixed/undecided-trial-keeps-files.md) |
 
 Files that the next release lacks were hard to decide. Leaving them puts an old journal beside a new database; removing them loses uploads that came with a first release only. They are moved aside and named, and a release with no file in the folder changes nothing.

@@ -2,9 +2,16 @@ package faults
 
 import (
 	"io"
+	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
+	"tidewell/test/harness"
 )
 
 func TestABackupFailsIfARewindComesBetweenItsHalves(t *testing.T) {
@@ -33,4 +40,31 @@ func TestADestroyThatWasCutShortIsFinishedByTheNext(t *testing.T) {
 	c.Restart(home)
 	require.NoError(t, c.API(home).Destroy(c.Context(), a.name))
 	deployTenant(t, c, a.name, home).writeAndRead(home)
+}
+
+func TestAnExpiryThatWasCutShortStillFreesTheName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	for _, n := range c.Nodes {
+		c.Arm(n, "destroy.deleted", "kill")
+	}
+	c.Tidewell("fork", a.name, "preview", "--ttl", "10s")
+	c.Eventually("the name is free", func() bool {
+		return slices.ContainsFunc(c.Nodes, func(via *dev.Node) bool {
+			reply, _ := harness.Send(c.Context(), via, http.MethodGet, "preview", "/", "")
+			return reply.Header.Get("Tidewell-Error") == "no-app"
+		})
+	})
+}
+
+func TestARewindIsRefusedIfItsPointIsNotTheOneThatWasShown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a, api := deployTenant(t, c, "tally", c.Nodes[0]), c.API(c.Nodes[0])
+	c.Tidewell("mark", a.name, "then")
+	preview, err := api.PreviewRewind(c.Context(), a.name, "then")
+	require.NoError(t, err)
+	_, err = api.Rewind(c.Context(), a.name, client.Rewind{To: preview.Point.ID, MadeAt: preview.Point.Time.Add(-time.Second)}, io.Discard)
+	require.ErrorContains(t, err, "not the one")
 }

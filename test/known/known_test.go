@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,8 +32,9 @@ type bug struct {
 type kind int
 
 const (
-	slow   kind = iota // always shows, and runs under the long tag
-	quick              // always shows within seconds, even on a busy machine
+	slow   kind = iota // always shows, but takes over a minute, and runs under the long tag
+	quick              // always shows within a minute, even on a busy machine
+	racy               // as quick, but may not show
 	timed              // shows unless the machine is too quick or too small for it, and runs under the long tag
 	unseen             // has never shown its bug, so it must find the product right; runs under the long tag
 )
@@ -52,10 +54,13 @@ var (
 func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestQuickBugsStillShow(t *testing.T) {
-	expectBugs(t, quickLimit, func(b bug) bool { return b.kind == quick })
+	expectBugs(t, quickLimit, bug.isQuick)
 }
 
+func (b bug) isQuick() bool { return b.kind == quick || b.kind == racy }
+
 func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
+	require.True(t, slices.ContainsFunc(bugs, wanted), "no script would run")
 	for _, b := range bugs {
 		if !wanted(b) {
 			continue
@@ -67,7 +72,8 @@ func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
 			status, output := runScript(t, b.script, limit)
 			report, err := b.judge(status, output)
 			if errors.Is(err, errNotHere) {
-				t.Skipf("%v: %s", err, report)
+				t.Logf("%v: %s", err, report)
+				return
 			}
 			require.NoError(t, err, "see journal/bugs/open/%s\n%s", b.journal, output)
 			t.Log(report)
@@ -77,7 +83,7 @@ func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
 
 var (
 	errGone      = errors.New("the bug has gone: remove the script and its known issue")
-	errNotHere   = errors.New("the bug did not show on this machine")
+	errNotHere   = errors.New("the bug did not show this time")
 	errShown     = errors.New("the bug has shown at last: put this output in its entry")
 	errNoVerdict = errors.New("the script could not tell")
 )
@@ -94,7 +100,7 @@ func (b bug) judge(status int, output string) (report string, err error) {
 		return "failed as expected. " + verdict, nil
 	case isRight && b.kind == unseen:
 		return verdict, nil
-	case isRight && b.kind == timed:
+	case isRight && (b.kind == timed || b.kind == racy):
 		return verdict, errNotHere
 	case isRight:
 		return "", errGone
@@ -115,6 +121,7 @@ func TestEachScriptPassesWithOnlyOneVerdict(t *testing.T) {
 		{slow, 0, "right: kept the row\n", errGone},
 		{timed, 1, "BUG: lost a row\n", nil},
 		{timed, 0, "right: kept the row\n", errNotHere},
+		{racy, 0, "right: kept the row\n", errNotHere},
 		{unseen, 0, "right: kept the row\n", nil},
 		{unseen, 1, "BUG: lost a row\n", errShown},
 		{unseen, 0, "", errNoVerdict},

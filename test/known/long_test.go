@@ -11,5 +11,5 @@ import (
 const slowLimit = 25 * time.Minute
 
 func TestSlowBugsStillShow(t *testing.T) {
-	expectBugs(t, slowLimit, func(b bug) bool { return b.kind != quick })
+	expectBugs(t, slowLimit, func(b bug) bool { return !b.isQuick() })
 }

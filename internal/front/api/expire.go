@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )
@@ -27,12 +28,16 @@ func (a *API) WatchExpiry(id app.ID) {
 		defer a.expiring.Delete(id)
 		ctx, due := a.Cluster.Context(), time.Unix(state.Origin.ExpiresUnix, 0)
 		for pause := firstExpiryPause; wait.For(ctx, min(max(time.Until(due), pause), longestExpiryPause)); {
-			if _, err := a.Stacks.Peek(id); errors.Is(err, stack.ErrUnknown) {
-				return
+			_, err := a.Stacks.Peek(id)
+			if errors.Is(err, stack.ErrUnknown) {
+				if err = a.finishExpiry(ctx, id); err == nil {
+					return
+				}
 			} else if time.Now().Before(due) {
 				continue
+			} else {
+				err = a.expire(ctx, id, due)
 			}
-			err := a.expire(ctx, id, due)
 			if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
 				a.Logger.Warn("an expired fork was not destroyed", "stack", id, "error", err)
 			}
@@ -49,4 +54,14 @@ func (a *API) expire(ctx context.Context, id app.ID, due time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
 	defer cancel()
 	return a.destroyApp(ctx, id)
+}
+
+// finishExpiry frees the names of a fork whose data is deleted, in case its home did not get that far.
+func (a *API) finishExpiry(ctx context.Context, id app.ID) error {
+	if !a.Cluster.Groups.IsDestroyed(directory.GroupID(id)) {
+		return nil // the replica has moved
+	}
+	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
+	defer cancel()
+	return a.giveUpNames(ctx, id)
 }

@@ -75,6 +75,9 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 	if err := json.Unmarshal(call.body, &asked); err != nil || asked.To == 0 {
 		return failure(http.StatusBadRequest, `give a point's number, as in {"to": 42}`)
 	}
+	if err := a.checkShownPoint(call, asked); err != nil {
+		return err
+	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		done, err := verb.Rewind(call.Context(), a.Stacks, call.id, asked.To, func(current app.Release, version int) (app.Release, error) {
 			next, err := a.nextRelease(call, client.Change{Rollback: version, KeepEnv: asked.KeepEnv}, current, events.Stderr())
@@ -93,4 +96,17 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 		}
 		return end, nil
 	})
+}
+
+func (a *API) checkShownPoint(call stackCall, asked client.Rewind) error {
+	if asked.MadeAt.IsZero() {
+		return nil
+	}
+	state, err := a.Stacks.Confirmed(call.Context(), call.id)
+	for _, p := range state.History.Points {
+		if p.ID == asked.To && !describePoint(p).Time.Equal(asked.MadeAt) {
+			return failure(http.StatusConflict, "point %d is not the one that was shown, since another app now has the name %s; nothing was rewound", p.ID, call.id.Name())
+		}
+	}
+	return err
 }

@@ -31,7 +31,7 @@ func (v *rewindVerb) Run(ctx context.Context, api *client.Client) error {
 	if err := v.Consent.confirm(ctx, name, warning); err != nil {
 		return err
 	}
-	end, err := api.Rewind(ctx, name, client.Rewind{To: preview.Point.ID, KeepEnv: v.KeepEnv}, os.Stderr)
+	end, err := api.Rewind(ctx, name, client.Rewind{To: preview.Point.ID, MadeAt: preview.Point.Time, KeepEnv: v.KeepEnv}, os.Stderr)
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,8 @@ func (c *Client) PreviewRewind(ctx context.Context, name, moment string) (Rewind
 type Rewind struct {
 	To      uint64 `json:"to"`
 	KeepEnv bool   `json:"keep_env,omitempty"`
+	// MadeAt, unless zero, is the point's time. The name's next app may have another point of that number.
+	MadeAt time.Time `json:"made_at,omitzero"`
 }
 
 // Rewind returns once the app has booted on the point's data, or has failed to: see End.BootFailure.
