@@ -34,7 +34,7 @@ func (c *dialledConn) mayBeForced() bool {
 	switch to := c.to; {
 	case to.cell.MemoryKills() != c.memoryKills:
 		return true
-	case to.stopNote.Load() == nil:
+	case to.stopNote.Load() == nil || to.outlived.Load():
 		return to.cell.Crashed()
 	default: // ending its upgraded connections is what an app is given time for
 		return !c.upgraded.Load() || to.overdue.Load()

@@ -73,6 +73,7 @@ type process struct {
 	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time
+	outlived    atomic.Bool            // the server had ended before that stop
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	restarts    atomic.Bool            // see restart
 	lostData    bool                   // its stop left nothing to boot from; set before gone is closed
@@ -272,7 +273,7 @@ func (p *process) fate() string {
 
 // leaving reports whether the process is dying or being stopped.
 func (p *process) leaving() bool {
-	return wait.Closed(p.cell.Init.Dying()) || p.stopNote.Load() != nil || p.overlap.isLost()
+	return wait.Closed(p.cell.Init.Ended()) || p.stopNote.Load() != nil || p.overlap.isLost()
 }
 
 // dial connects to the process, unless a newer version has taken its place, or may have during a hold.

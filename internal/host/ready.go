@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // probeTimeout is how long a program has to answer one probe.
@@ -45,7 +46,10 @@ func (p *process) awaitServing(ctx context.Context) error {
 		}
 		select {
 		case <-time.After(pause):
-		case <-p.cell.Init.Done():
+		case <-p.cell.Init.Ended():
+			if wait.Closed(p.cell.Init.Dying()) && wait.On(ctx, p.cell.Init.Done()) != nil {
+				return context.Cause(ctx)
+			}
 			if p.in.ctx.Err() != nil {
 				return ErrKilled // ctx may hear of it only later
 			} else if objection != nil {

@@ -74,7 +74,9 @@ func (in *Instance) ensure(ctx context.Context, name app.Part) (*process, error)
 				return nil, s.err
 			}
 		case proc.leaving():
-			if err := in.wait(ctx, proc.gone); err != nil {
+			if in.retireOutlived(proc); in.running()[name] != proc {
+				continue
+			} else if err := in.wait(ctx, proc.gone); err != nil {
 				return nil, err
 			}
 		default:
@@ -115,6 +117,9 @@ func (in *Instance) begin(name app.Part, p *part) {
 			if ctx.Err() == nil {
 				p.status.Failure = p.status.Note
 				in.noteFailedStart(name, s.err)
+				if name == app.Web {
+					in.revive(p.status.Asked)
+				}
 			}
 			return
 		}
@@ -129,6 +134,9 @@ func (in *Instance) install(name app.Part, proc *process) {
 	p.status.Origin, p.status.Ready, p.status.Failure = FromBoot, time.Now(), ""
 	if proc.pager != nil {
 		p.status.Origin = FromImage
+	}
+	if name == app.Web {
+		proc.cell.Init.OutliveIf(proc.runsJobs)
 	}
 	proc.overlap.serve()
 	in.spawn(func() { in.watch(name, proc) })
@@ -263,7 +271,10 @@ func (s *start) bootOnce(ctx context.Context) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	proc.startWorkers()
+	if s.name == app.Web {
+		proc.cell.Init.OutliveIf(proc.runsJobs)
+		proc.startWorkers()
+	}
 	if s.name == app.DB || s.hasKeys() || proc.volume == app.Cache { // the time allowed for a recovery does not grow with a low quota
 		defer proc.net.box.LiftCPULimit()()
 	}
@@ -280,7 +291,7 @@ func (s *start) bootOnce(ctx context.Context) (*process, error) {
 		err = in.bootBeside(ctx, proc, release, boot)
 	}
 	if err != nil {
-		proc.close()
+		in.discard(s.name, proc)
 		return nil, err
 	}
 	return proc, nil

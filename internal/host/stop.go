@@ -7,11 +7,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
-	"tidewell/internal/wait"
 )
-
-// reviveGap is the least time between two boots of an app that keeps crashing, if nothing asks for it.
-const reviveGap = 10 * time.Second
 
 // watch waits for a part's process to end, and leaves the part ready to boot.
 func (in *Instance) watch(name app.Part, proc *process) {
@@ -21,6 +17,8 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	} else if proc.durable {
 		in.spawn(proc.boundReplay)
 	}
+	<-proc.cell.Init.Ended()
+	in.retireOutlived(proc)
 	<-proc.cell.Init.Dying()
 	in.holdCallersOf(name, proc)
 	<-proc.cell.Init.Done()
@@ -30,26 +28,16 @@ func (in *Instance) watch(name app.Part, proc *process) {
 
 	in.mu.Lock()
 	p := in.parts[name]
-	current, ready := p.running == proc && in.ctx.Err() == nil, p.status.Ready
+	current := p.running == proc && in.ctx.Err() == nil
 	if p.running == proc {
 		p.running, p.sealed, p.heldKeys, p.status.Note = nil, sealed, keys, sealed.Note
 	}
 	if current && name == app.Web && proc.stopNote.Load() == nil {
-		p.status.Failure = "the app has ended: " + sealed.Note
+		in.noteCrash(sealed.Note)
 	}
 	in.mu.Unlock()
 	if current {
 		in.log.Printf("%s is stopped: %s", name, sealed.Note)
-	}
-	if current && len(proc.Workers) > 0 && proc.stopNote.Load() == nil {
-		in.spawn(func() { in.revive(ready) })
-	}
-}
-
-// revive boots an app that has crashed, since its workers must not wait for a request. It does not keep the stack awake.
-func (in *Instance) revive(lastBoot time.Time) {
-	if wait.For(in.ctx, time.Until(lastBoot.Add(reviveGap))) {
-		_ = in.Ensure(in.ctx, app.Web) // a start logs its own failure
 	}
 }
 

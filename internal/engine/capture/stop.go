@@ -93,6 +93,8 @@ func (s *stopper) stopTree(ctx context.Context) ([]*tracedProcess, error) {
 		slices.Sort(met)
 		if slices.Sort(all); slices.Equal(met, all) && slices.Contains(met, s.init.MainPID()) {
 			return found[1:], checkStopped(found[1:])
+		} else if wait.Closed(s.init.Ended()) {
+			return nil, stub.ErrGone
 		}
 		if err := pause.wait(); err != nil {
 			return nil, err

@@ -28,6 +28,9 @@ type Init struct {
 
 	dying     chan struct{}
 	markDying sync.Once
+	ended     chan struct{}
+	markEnded sync.Once
+	outlives  atomic.Pointer[func() bool]
 
 	mainPID  atomic.Int64 // inside the namespace; 0 before the first child
 	exitCode atomic.Int64
@@ -47,7 +50,8 @@ type Init struct {
 func newInit(pid, pidfd int, control *os.File) *Init {
 	i := &Init{
 		pid: pid, pidfd: pidfd, control: control,
-		replies: make(chan []byte, 1), dying: make(chan struct{}), done: make(chan struct{}), reaped: make(chan struct{}, 1),
+		replies: make(chan []byte, 1), dying: make(chan struct{}), ended: make(chan struct{}),
+		done: make(chan struct{}), reaped: make(chan struct{}, 1),
 	}
 	i.exitCode.Store(128 + int64(unix.SIGKILL))
 	go i.watch()
@@ -73,6 +77,13 @@ func (i *Init) VDSO() []Area { return i.vdso }
 // its namespace's processes is traced.
 func (i *Init) Dying() <-chan struct{} { return i.dying }
 
+// Ended is closed when the main child has exited, and at the latest just after Dying.
+func (i *Init) Ended() <-chan struct{} { return i.ended }
+
+// OutliveIf has the other processes outlive the main child if wanted then says so. It must not call the stub.
+// Whoever sets it must Dismiss or Kill them after Ended.
+func (i *Init) OutliveIf(wanted func() bool) { i.outlives.Store(&wanted) }
+
 // Done is closed when no process of the namespace is left.
 func (i *Init) Done() <-chan struct{} { return i.done }
 
@@ -83,12 +94,15 @@ func (i *Init) ExitCode() int { return int(i.exitCode.Load()) }
 // Kill ends every process of the namespace. It does not wait; see Done.
 func (i *Init) Kill() {
 	i.markDying.Do(func() { close(i.dying) })
+	i.end()
 	i.pidfdMu.Lock()
 	defer i.pidfdMu.Unlock()
 	if i.pidfd >= 0 {
 		_ = unix.PidfdSendSignal(i.pidfd, unix.SIGKILL, nil, 0) // fails only if it is dead
 	}
 }
+
+func (i *Init) end() { i.markEnded.Do(func() { close(i.ended) }) }
 
 // Signal sends a signal to the main child.
 func (i *Init) Signal(signal unix.Signal) error {
@@ -215,9 +229,10 @@ func (i *Init) watch() {
 		}
 		if int(le.Uint64(message[atResult:])) == i.MainPID() {
 			i.exitCode.Store(int64(exitCode(unix.WaitStatus(le.Uint32(message[entryBytes:])))))
-			if !i.dismissed.Load() {
+			if outlives := i.outlives.Load(); !i.dismissed.Load() && (outlives == nil || !(*outlives)()) {
 				i.Kill()
 			}
+			i.end()
 		}
 		wait.Notify(i.reaped)
 	}

@@ -31,12 +31,12 @@ func (c *Cell) Crashed() bool {
 	if root, err := c.OpenDir("/proc"); err == nil {
 		defer root.Close()
 		_, stat, err := proc.ParseStat(Member{root, strconv.Itoa(c.Init.MainPID())}.read("stat"))
-		if err == nil && !wait.Closed(c.Init.Dying()) {
+		if err == nil && !wait.Closed(c.Init.Ended()) {
 			return stat[proc.StatFlags]&exiting != 0 && stat[proc.StatExitCode] != 0
 		}
 	}
 	select {
-	case <-c.Init.Dying():
+	case <-c.Init.Ended():
 		return c.Init.ExitCode() != 0
 	case <-time.After(exitReportTime):
 		return true

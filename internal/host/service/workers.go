@@ -3,6 +3,7 @@ package service
 import (
 	_ "embed"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -19,6 +20,11 @@ const (
 
 // workersStopTimeout outlasts the 25 s after which Sidekiq puts its unfinished jobs back, with time to do so on a busy node.
 const workersStopTimeout = 35 * time.Second
+
+var sidekiqTitle = regexp.MustCompile(`^sidekiq \d\S* .*\[\d+ of \d+ busy\]`)
+
+// IsSidekiq reports whether a process has the title that Sidekiq takes as it begins to work.
+func IsSidekiq(title string) bool { return sidekiqTitle.MatchString(title) }
 
 //go:embed workers.sh
 var workersScript string

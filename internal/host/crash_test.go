@@ -1,0 +1,55 @@
+package host
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+// holdsAJob is a worker that needs a SIGTERM, and then the file go, to put its job back.
+const holdsAJob = "trap 'until [ -e /data/go ]; do sleep 0.1; done; touch /data/returned; exit' TERM; touch /data/begun; while :; do sleep 0.1; done"
+
+func (s *testStack) makeFile(name string) {
+	require.NoError(s.t, os.WriteFile(filepath.Join(s.volume[app.Web], name), nil, 0o644))
+}
+
+func stackWithAJob(t *testing.T, server string) *testStack {
+	s := puppetStack(t, Options{})
+	s.spec.Release.Web, s.spec.Release.Workers = shell(server), []app.Worker{{Name: "worker", Argv: shell(holdsAJob)}}
+	s.restart()
+	return s
+}
+
+func TestWorkersStopInOrderWhileTheSuccessorOfTheirServerAnswers(t *testing.T) {
+	t.Parallel()
+	for _, hasSlept := range []bool{false, true} {
+		s := stackWithAJob(t, "node server.js")
+		s.eval("1")
+		s.awaitFile("begun")
+		if hasSlept {
+			s.sleep()
+			s.eval("1")
+		}
+		init := s.running()[app.Web].cell.Init
+		require.NoError(t, init.Signal(syscall.SIGKILL))
+		<-init.Ended()
+		s.eval("1")
+		require.Contains(t, s.logText(), "app is stopped: it exited with status 137")
+		s.makeFile("go")
+		s.awaitFile("returned")
+	}
+}
+
+func TestWorkersStopInOrderAfterAFailedBootAndTheAppIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	s := stackWithAJob(t, "[ -e /data/go ] && touch /data/again && exec node server.js; until [ -e /data/begun ]; do sleep 0.1; done; exit 3")
+	require.ErrorContains(t, s.Ensure(s.context(), app.Web), "status 3")
+	s.makeFile("go")
+	s.awaitFile("returned")
+	s.awaitFile("again")
+}
