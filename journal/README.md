@@ -286,6 +286,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
 | [rewrite-drops-pending-entries](bugs/fixed/rewrite-drops-pending-entries.md) | A | A rewrite of Redis's file dropped pending entries of streams | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
+| [server-exit-kills-workers](bugs/fixed/server-exit-kills-workers.md) | A | A worker's running job was lost when the app's server exited. | fixed |
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
@@ -591,3 +592,4 @@ A closed one needed no fix, or has none and is a stated limit.
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [worker-ignores-interrupt](bugs/fixed/worker-ignores-interrupt.md) | C | Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself. | fixed |
+| [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |
