@@ -157,7 +157,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
-		PeerPID: s.init.PeerPID, HasLostName: opts.HasLostName,
+		PeerPID: s.init.PeerPID, HasLostName: opts.HasLostName, Earlier: earlier.Descriptors,
 	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {

@@ -31,6 +31,8 @@ type Tree struct {
 	HasLostName func(path string, open *unix.Stat_t) bool
 	// PeerPID returns the pid that SO_PEERCRED gives inside the sandbox.
 	PeerPID func(socket int) (int, error)
+	// Earlier is the state that the tree was rebuilt from, or nil.
+	Earlier *State
 }
 
 // Digester takes a file's path in the sandbox and a link to it in /proc. It returns zero for one that is known by its size and time.
@@ -100,7 +102,7 @@ type capturer struct {
 func Capture(tree Tree, external Claimer) (*State, error) {
 	c := &capturer{
 		tree: tree, mounts: tree.Mounts, claimer: external,
-		state:   State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}, Modes: map[int]int{}},
+		state:   State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}, Modes: map[int]int{}, LastInodes: map[string]uint64{}},
 		budget:  maxContentBytes,
 		byInode: map[uint64][]int{}, externals: map[string]int{},
 		pipes: map[fileID]int{}, objects: map[fileID]int{}, tempPaths: map[fileID]string{},
@@ -121,7 +123,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 	// Inotify goes before /tmp, which may be watched for reads; sockets need the paths found there; mappings add to the volumes' files.
 	steps := []func() error{
 		c.saveEpollWatches, c.saveInotifyWatches, c.saveTemp, c.saveUnixSockets, c.saveMappings, c.checkVolumeFiles, c.saveSysV,
-		c.saveMappedLocks,
+		c.saveMappedLocks, c.reserveHeldInodes,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

@@ -57,7 +57,11 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check saved descriptors: %w", err)
 	}
-	p := newPlan(state, options.Scratch, max(highest+1, options.Scratch[1]+1, options.Floor))
+	usedInodes, err := state.usedInodes(options.InitPID)
+	if err != nil {
+		return nil, err
+	}
+	p := newPlan(state, options.Scratch, max(highest+1, options.Scratch[1]+1, options.Floor), usedInodes)
 	p.uncounted = options.Uncounted
 	for _, token := range state.Externals {
 		fd, err := options.supply(token)
@@ -81,7 +85,7 @@ func Open(state *State, options OpenOptions) (*Plan, error) {
 	return p, nil
 }
 
-func newPlan(state *State, scratch [2]int, base int) *Plan {
+func newPlan(state *State, scratch [2]int, base int, usedInodes map[string]uint64) *Plan {
 	descriptions, tables := len(state.Descriptions), len(state.Tables)
 	p := &Plan{
 		state: state, scratch: scratch, base: base, limit: base + len(state.Externals),
@@ -89,8 +93,8 @@ func newPlan(state *State, scratch [2]int, base int) *Plan {
 		watches: make([][]placedWatch, tables), displaced: make([][]placedWatch, tables),
 	}
 	p.placeWatches()
+	p.makeTemp(usedInodes)
 	p.openObjects()
-	p.makeTemp()
 	p.openPipes()
 	p.openUnixSockets()
 	p.finishTemp()

@@ -21,14 +21,18 @@ var tempFolders = []string{"/tmp", "/dev/shm"}
 // entryOverheadBytes is charged for each name, which bounds how many there can be.
 const entryOverheadBytes = 2048
 
-func (c *capturer) isTempDevice(dev uint64) bool {
+// tempDevices returns those of tempFolders that are in memory, by device.
+func (c *capturer) tempDevices() map[uint64]string {
+	folders := map[uint64]string{}
 	for _, m := range c.mounts {
-		if m.FSType == "tmpfs" && proc.Device(m) == dev && slices.Contains(tempFolders, m.Mountpoint) {
-			return true
+		if m.FSType == "tmpfs" && slices.Contains(tempFolders, m.Mountpoint) {
+			folders[proc.Device(m)] = m.Mountpoint
 		}
 	}
-	return false
+	return folders
 }
+
+func (c *capturer) isTempDevice(dev uint64) bool { return c.tempDevices()[dev] != "" }
 
 func (c *capturer) saveTemp() error {
 	mounted := map[string]bool{}
@@ -119,6 +123,7 @@ func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (e
 		}
 		c.state.TempAccessedNanos[len(c.state.Temp)] = accessed
 	}
+	c.state.noteInode(entry, st.Ino)
 	c.state.Temp = append(c.state.Temp, entry)
 	return c.budget.spend(entryOverheadBytes + len(full))
 }
@@ -153,35 +158,32 @@ func hasUserAttribute(list []byte) bool {
 	return slices.ContainsFunc(names, func(name []byte) bool { return !bytes.HasPrefix(name, []byte("security.")) })
 }
 
-// makeTemp recreates every entry but the sockets that are about to be bound.
-// Until Finish the owner may do anything with them, as the program might have
-// when it opened them.
-func (p *Plan) makeTemp() {
-	s, named := &p.shared, p.state.socketsToBind()
-	for _, e := range p.state.Temp {
-		_, bound := named[string(e.Path)]
-		name, what := cString(e.Path), "restore "+string(e.Path)
-		switch format := int(e.Mode & unix.S_IFMT); {
-		case format == unix.S_IFLNK:
-			s.call(what, unix.SYS_SYMLINK, cString(e.Target), name)
-		case len(e.Target) > 0, bound:
-		case format == unix.S_IFDIR:
-			s.call(what, unix.SYS_MKDIR, name, 0o700)
-		case format == unix.S_IFREG:
-			fd := p.scratch[0]
-			s.expect(fd, what, unix.SYS_OPENAT, unix.AT_FDCWD, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o700)
-			s.fill(fd, e.Content)
-			s.close(fd)
-		default:
-			s.call(what, unix.SYS_MKNOD, name, format|0o600, 0)
-		}
+func (e tempEntry) isSecondName() bool {
+	return len(e.Target) > 0 && e.Mode&unix.S_IFMT != unix.S_IFLNK
+}
+
+// makeTempEntry lets the owner do anything with the file until Finish, as the program might have when it opened it.
+func (p *Plan) makeTempEntry(e tempEntry) {
+	s, name, what := &p.shared, cString(e.Path), "restore "+string(e.Path)
+	switch format := int(e.Mode & unix.S_IFMT); format {
+	case unix.S_IFLNK:
+		s.call(what, unix.SYS_SYMLINK, cString(e.Target), name)
+	case unix.S_IFDIR:
+		s.call(what, unix.SYS_MKDIR, name, 0o700)
+	case unix.S_IFREG:
+		fd := p.scratch[0]
+		s.expect(fd, what, unix.SYS_OPENAT, unix.AT_FDCWD, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o700)
+		s.fill(fd, e.Content)
+		s.close(fd)
+	default:
+		s.call(what, unix.SYS_MKNOD, name, format|0o600, 0)
 	}
 }
 
 // finishTemp adds hard links, times and modes, once every file exists.
 func (p *Plan) finishTemp() {
 	for _, e := range p.state.Temp {
-		if len(e.Target) > 0 && e.Mode&unix.S_IFMT != unix.S_IFLNK {
+		if e.isSecondName() {
 			p.shared.call("restore "+string(e.Path), unix.SYS_LINK, cString(e.Target), cString(e.Path))
 		}
 	}

@@ -39,7 +39,7 @@ func (s *State) validate() (highest int, err error) {
 			highest = max(highest, w.Number)
 		}
 	}
-	return highest, s.IPC.validate()
+	return highest, errors.Join(s.IPC.validate(), s.validateInodes())
 }
 
 func (s *State) complete(d *description) bool {

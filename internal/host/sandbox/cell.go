@@ -11,9 +11,6 @@ import (
 	"tidewell/internal/engine/stub"
 )
 
-// scratchOptions bounds /tmp and /dev/shm. Their pages also count as the cell's memory.
-const scratchOptions = "mode=1777,size=1g,nr_inodes=65536"
-
 // Limits bounds a cell. Zero means no limit.
 type Limits struct {
 	MemoryBytes int64
@@ -175,10 +172,8 @@ func (b *Box) enterImage(c *Cell, dir string) error {
 // mountOwnFiles gives the calling thread's mount namespace what no two cells share.
 func (c *Cell) mountOwnFiles(ownRoot bool) error {
 	unix.Umask(0o022)
-	const flags = unix.MS_NOSUID | unix.MS_NODEV
 	r := &root{}
-	r.tmpfs(TempDir, flags, scratchOptions)
-	r.tmpfs("/dev/shm", flags, scratchOptions)
+	r.do("mount the temporary folders", r.mountScratch)
 	c.passwd, c.group = r.coverEtc()
 	r.do("open "+etcDir, func() (err error) {
 		c.etc, err = openHandle(etcDir, unix.O_PATH)

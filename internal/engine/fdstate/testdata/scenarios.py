@@ -812,6 +812,34 @@ def refuse_mapped_file_that_could_not_be_opened_again() -> None:
     pause()
 
 
+def test_inode_numbers_pass_to_no_other_file() -> None:
+    def make(path: str) -> int:
+        return os.open(path, os.O_RDWR | os.O_CREAT)
+
+    known = {}
+    for top in "/tmp", "/dev/shm":
+        for name in "z", "gone", "a", "moved":
+            os.close(make(f"{top}/{name}"))
+        os.unlink(top + "/gone")
+        os.makedirs(top + "/younger/still")
+        os.rename(top + "/moved", top + "/younger/still/moved")
+        names = "z", "a", "younger", "younger/still/moved"
+        known[top] = {name: os.stat(f"{top}/{name}").st_ino for name in names}, os.fstat(make(top + "/deleted")).st_ino
+        os.unlink(top + "/deleted")
+    pause()
+    for top, (named, deleted) in known.items():
+        same({name: os.stat(f"{top}/{name}").st_ino for name in named}, named)
+        assert os.fstat(make(top + "/new")).st_ino > deleted
+
+
+def refuse_open_file_after_very_many_others() -> None:
+    """files before it"""
+    for _ in range(1 << 15):
+        os.close(os.open("/tmp", os.O_TMPFILE | os.O_RDWR))
+    with open("/tmp/late", "w"):
+        pause()
+
+
 def refuse_database_in_tmp() -> None:
     """the SQLite database /tmp/db"""
     with sqlite3.connect("/tmp/db") as db:
