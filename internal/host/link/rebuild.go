@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -106,7 +107,7 @@ func (b *builder) makeWidowInPlace(i int) error {
 	own, peer, err := b.connection(e.Local, e.Remote)
 	if err == nil {
 		b.fds[i] = own
-		return leave(peer, e)
+		return leave(peer, own, e)
 	} else if own >= 0 {
 		abort(own)
 	}
@@ -124,17 +125,17 @@ func (b *builder) makeWidow(i int) (err error) {
 	if b.fds[i], peer, err = b.connection(own, anyPort); err != nil {
 		return err
 	}
-	return leave(peer, b.ends[i])
+	return leave(peer, b.fds[i], b.ends[i])
 }
 
 // leave has a peer send its last bytes to the end, and go as the real one did.
-func leave(peer int, e end) error {
+func leave(peer, own int, e end) error {
 	if e.Condition == reset {
 		defer abort(peer)
 	} else {
 		defer unix.Close(peer)
 	}
-	if err := errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), refill(peer, e.Unread)); err != nil || !e.Finished {
+	if err := errors.Join(setOptions(peer, []sockopt.Option{sendAtOnce}), deliver(peer, own, e.Unread)); err != nil || !e.Finished {
 		return err
 	}
 	return os.NewSyscallError("shutdown", unix.Shutdown(peer, unix.SHUT_WR))
@@ -165,6 +166,34 @@ func (b *builder) connection(from, to netip.AddrPort) (client, server int, err e
 	for {
 		if server, _, err = unix.Accept4(b.scaffold, unix.SOCK_CLOEXEC); !errors.Is(err, unix.EINTR) {
 			return client, server, os.NewSyscallError("accept", err)
+		}
+	}
+}
+
+// deliveryLimit bounds the wait for bytes to cross the loopback.
+const deliveryLimit = 10 * time.Second
+
+// deliver is refill for a sender that is about to close, in which nothing may wait: Linux would give up on it.
+func deliver(from, to int, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	room := 2*len(data) + 64<<10
+	enlarged := []sockopt.Option{sockopt.Int(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, room), sockopt.Int(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, room)}
+	if err := errors.Join(setOptions(to, enlarged), refill(from, data)); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(deliveryLimit); ; time.Sleep(100 * time.Microsecond) {
+		switch queued, err := unix.IoctlGetInt(to, unix.SIOCINQ); {
+		case err != nil:
+			return fmt.Errorf("count unread bytes: %w", err)
+		case queued == len(data):
+			return sockopt.Int(unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0).Set(to)
+		case time.Now().After(deadline):
+			return fmt.Errorf("put back %d unread bytes: only %d arrived: %w", len(data), queued, unix.ENOMEM)
+		}
+		if err := sockopt.Int(unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1).Set(to); err != nil {
+			return err
 		}
 	}
 }
