@@ -187,7 +187,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 		return nil, err
 	}
 	s.stampClocks(earlier)
-	s.tree.Descriptors.LastGoCollections = collections
+	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.PollsSlept = collections, s.pollsSlept()
 	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })

@@ -23,6 +23,14 @@ static int take(int signal, struct timespec *timeout) {
     return sigtimedwait(&one, NULL, timeout);
 }
 
+/* Makes a call as inline code does, which counts on finding its registers as it left them. */
+static int keeps_registers(long call, long first, long second, long third, long fourth) {
+    long a = first, b = second, c = third;
+    register long d asm("r10") = fourth;
+    asm volatile("syscall" : "+a"(call), "+D"(a), "+S"(b), "+d"(c), "+r"(d) : : "rcx", "r11", "memory");
+    return call == 0 && a == first && b == second && c == third && d == fourth;
+}
+
 /* Returns whether the wait ended as one does whose time is up. */
 static int wait_an_hour(const char *way) {
     struct timespec hour = {3600}, deadline;
@@ -30,6 +38,9 @@ static int wait_an_hour(const char *way) {
     clock_gettime(CLOCK_MONOTONIC, &deadline);
     deadline.tv_sec += hour.tv_sec;
     if (IS("poll")) return poll(NULL, 0, 3600000) == 0;
+    if (IS("inline-poll")) return keeps_registers(SYS_poll, 0, 0, 3600000, 0);
+    if (IS("inline-nanosleep")) return keeps_registers(SYS_nanosleep, (long)&hour, (long)&deadline, 0, 0);
+    if (IS("inline-clock")) return keeps_registers(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, (long)&hour, (long)&deadline);
     if (IS("ppoll")) return ppoll(NULL, 0, &hour, NULL) == 0;
     if (IS("select")) return syscall(SYS_select, 0, NULL, NULL, NULL, &hour) == 0;
     if (IS("pselect")) return pselect(0, NULL, NULL, NULL, &hour, NULL) == 0;
