@@ -6,3 +6,6 @@ import "strings"
 func IsHiddenInSite(name string) bool {
 	return name != "." && strings.Contains(strings.Replace("/"+name+"/", "/.well-known/", "/", 1), "/.")
 }
+
+// FallbackPage, if a single-page app has it, goes before index.html for pages that have no file.
+const FallbackPage = "200.html"

@@ -175,7 +175,11 @@ func (b *Builder) store(ctx context.Context, job Job, w *workspace, provided map
 		return "", Failure{err}
 	}
 	if len(job.Plan.Publish) > 0 {
-		site, err := w.openSite(job.Plan.Publish)
+		folder, err := w.siteFolder(job.Plan.Publish)
+		if err != nil {
+			return "", Failure{err}
+		}
+		site, err := bringLinked(ctx, w.root, folder, job.Output)
 		if err != nil {
 			return "", Failure{err}
 		}

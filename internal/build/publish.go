@@ -37,16 +37,30 @@ func frontPages(root *os.Root, folders []string) (pages []frontPage) {
 	return pages
 }
 
-// openSite takes the first folder whose front page the build has written. A build that makes only assets must leave no choice.
-func (w *workspace) openSite(folders []string) (*os.Root, error) {
+// watched returns the folders whose front pages tell what a build has written: those to publish, and where else a guess may have missed one.
+func watched(folders []string) []string {
+	if len(folders) < 2 {
+		return folders
+	}
+	return slices.Concat(folders, []string{"[^.]*", "[^.]*/[^.]*"})
+}
+
+// siteFolder takes the first folder whose front page the build has written. A build that makes only assets must leave no choice.
+func (w *workspace) siteFolder(folders []string) (string, error) {
 	const advice = `name the site's folder with a line such as static = "dist" in tidewell.toml`
 	pages := frontPages(w.root, folders)
-	built := slices.IndexFunc(pages, func(p frontPage) bool { return !slices.Contains(w.uploaded, p) })
-	switch {
-	case len(pages) == 0:
-		return nil, fmt.Errorf("the build left no index.html in %s: %s", strings.Join(folders, " or "), advice)
-	case built < 0 && len(pages) > 1:
-		return nil, fmt.Errorf("both %q and %q have an index.html, and the build wrote neither: %s", pages[0].folder, pages[1].folder, advice)
+	isBuilt := func(p frontPage) bool {
+		return !slices.Contains(w.uploaded, p) && !strings.HasPrefix(p.folder, "node_modules/")
 	}
-	return w.root.OpenRoot(pages[max(built, 0)].folder)
+	all := frontPages(w.root, watched(folders))
+	built, builtAnywhere := slices.IndexFunc(pages, isBuilt), slices.IndexFunc(all, isBuilt)
+	switch {
+	case built < 0 && builtAnywhere >= 0:
+		return "", fmt.Errorf("the build wrote an index.html in %q, and none where its tool usually does: %s", all[builtAnywhere].folder, advice)
+	case len(pages) == 0:
+		return "", fmt.Errorf("the build left no index.html in %s: %s", strings.Join(folders, " or "), advice)
+	case built < 0 && len(pages) > 1:
+		return "", fmt.Errorf("both %q and %q have an index.html, and the build wrote neither: %s", pages[0].folder, pages[1].folder, advice)
+	}
+	return pages[max(built, 0)].folder, nil
 }

@@ -11,14 +11,13 @@ import (
 func published(t *testing.T, source, build string) string {
 	const page = `page() { mkdir -p $1; touch $1/index.html; }; `
 	folders, w := []string{"dist/*/browser", "dist", "build"}, workspaceOf(t, page+source)
-	w.uploaded = frontPages(w.root, folders)
+	w.uploaded = frontPages(w.root, watched(folders))
 	shellIn(t, w, page+build)
-	site, err := w.openSite(folders)
+	site, err := w.siteFolder(folders)
 	if err != nil {
 		return err.Error()
 	}
-	defer site.Close()
-	return filepath.Base(site.Name())
+	return filepath.Base(site)
 }
 
 func TestTheSiteIsTheFolderThatWasBuilt(t *testing.T) {
@@ -26,5 +25,7 @@ func TestTheSiteIsTheFolderThatWasBuilt(t *testing.T) {
 	require.Equal(t, "browser", published(t, "true", "page dist/shop/browser; mkfifo dist/pipe"))
 	require.Equal(t, "build", published(t, "page build", "touch build/a.js"))
 	require.Contains(t, published(t, "page dist; page build", "true"), "wrote neither")
+	require.Contains(t, published(t, "page dist", "page docs"), `wrote an index.html in "docs"`)
+	require.Equal(t, "dist", published(t, "page dist; page docs", "page node_modules/a"))
 	require.Contains(t, published(t, "true", "mkfifo dist"), "left no index.html")
 }

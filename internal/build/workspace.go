@@ -50,7 +50,7 @@ func (b *Builder) prepare(ctx context.Context, job Job) (_ *workspace, err error
 		w.close()
 		return nil, err
 	}
-	w.uploaded = frontPages(w.root, job.Plan.Publish)
+	w.uploaded = frontPages(w.root, watched(job.Plan.Publish))
 	return w, nil
 }
 

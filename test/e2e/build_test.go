@@ -57,7 +57,7 @@ func TestBuilds(t *testing.T) {
 	for name, run := range map[string]scenario{
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
-		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe,
+		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe, "whole": aSiteHasAllItsFiles, "modes": aBuildGetsItsProductionVariables,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

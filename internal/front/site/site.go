@@ -91,7 +91,7 @@ func (f Files) answer(w http.ResponseWriter, r *http.Request) error {
 		choices = []string{index}
 	}
 	if f.IsApp && (path.Ext(name) == "" || strings.Contains(r.Header.Get("Accept"), "text/html")) {
-		choices = append(choices, "index.html")
+		choices = append(choices, app.FallbackPage, "index.html")
 	}
 	for _, choice := range choices {
 		file, err := f.open(choice)

@@ -2,6 +2,8 @@ package bundle
 
 import (
 	"fmt"
+	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -83,4 +85,40 @@ func (rules ignoreRules) leaveOut(name string, isFolder bool) bool {
 		}
 	}
 	return false
+}
+
+// Without returns what Pack would take of files.
+func Without(files fs.FS, exclude []string) (fs.FS, error) {
+	rules, err := parseIgnore(exclude)
+	return packed{files, rules}, err
+}
+
+type packed struct {
+	all   fs.FS
+	rules ignoreRules
+}
+
+func (p packed) Stat(name string) (fs.FileInfo, error) {
+	info, err := fs.Stat(p.all, name)
+	for at := name; err == nil && at != "."; at = path.Dir(at) {
+		if p.rules.leaveOut(at, at != name || info.IsDir()) {
+			return nil, fs.ErrNotExist
+		}
+	}
+	return info, err
+}
+
+func (p packed) Open(name string) (fs.File, error) {
+	if _, err := p.Stat(name); err != nil {
+		return nil, err
+	}
+	return p.all.Open(name)
+}
+
+func (p packed) ReadDir(name string) ([]fs.DirEntry, error) {
+	if _, err := p.Stat(name); err != nil {
+		return nil, err
+	}
+	entries, err := fs.ReadDir(p.all, name)
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return p.rules.leaveOut(path.Join(name, e.Name()), e.IsDir()) }), err
 }

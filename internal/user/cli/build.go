@@ -39,7 +39,7 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 		return found, current, err
 	}
 	given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""
-	given.Variables = fmt.Sprint(change.SetEnv, change.FileEnv)
+	given.Variables, given.Exclude = fmt.Sprint(change.SetEnv, change.FileEnv), p.config.Exclude
 	if found, err = detect.Folder(folder, given); err == nil && current.Version == 0 && len(found.Trial.Steps) > 0 {
 		given.PassedTrial, err = passesTrial(ctx, api, name, folder, found.Trial, change)
 	}
@@ -85,11 +85,14 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 	code := &client.Code{Web: client.Shell(p.commands.Web), Migrate: client.Shell(p.commands.Release), Workers: p.workers(), Env: found.Env, Path: found.Plan.Path}
 	if found.Static != "" {
 		code = &client.Code{Static: found.Static, Env: found.Env}
-		found.Exclude = append(found.Exclude, variableFiles(v.Folder, v.EnvFile)...)
+		if hideVariables(&found, v.Folder, v.EnvFile, p.config.Exclude); len(found.Plan.Publish) == 0 {
+			nameLostLinks(v.Folder, slices.Concat(found.Exclude, p.config.Exclude))
+		}
 	} else if p.commands.Web == "" {
 		code.Web, code.Migrate = client.Shell(found.Web), client.Shell(found.Release)
 	}
 	change.Code = code
+	yieldToProduction(v.Folder, p, found, change)
 	addSecret(found, current, change)
 	if found.Static == "" {
 		folders := writable{find: inFolder(v.Folder), persist: found.Persist, scratch: found.Scratch}

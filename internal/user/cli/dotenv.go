@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/detect"
 	"tidewell/internal/user/procfile"
 )
 
@@ -38,6 +44,34 @@ func readDotenv(ctx context.Context, folder, envFile string) (map[string]string,
 		}
 	}
 	return env, err
+}
+
+// yieldToProduction drops what .env sets where the app's tools would prefer .env.production, since to them a real variable beats every file.
+func yieldToProduction(folder string, p project, found detect.App, change *client.Change) {
+	const name = ".env.production"
+	uploaded, _ := bundle.Without(os.DirFS(folder), p.config.Exclude) // the upload meets the same error
+	if _, err := fs.Stat(uploaded, name); err != nil || len(p.dotenv) == 0 {
+		return
+	}
+	production, err := readFile(filepath.Join(folder, name), procfile.ParseEnv)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "The variables of .env go before those of %v\n", err)
+	}
+	change.FileEnv = maps.Clone(change.FileEnv)
+	for _, key := range slices.Sorted(maps.Keys(production)) {
+		isRead := func(prefix string) bool { return found.Static != "" || strings.HasPrefix(key, prefix) }
+		if value, isSet := p.dotenv[key]; !isSet || value == production[key] {
+			continue
+		} else if !slices.ContainsFunc(found.ProductionNames, isRead) {
+			fmt.Fprintf(os.Stderr, "Taking %s from .env: give --env-file %s if that one is meant.\n", key, filepath.Join(folder, name))
+			continue
+		}
+		fmt.Fprintf(os.Stderr, "Ignoring %s in .env, since %s has it.\n", key, name)
+		delete(change.FileEnv, key)
+		if value, isSet := p.configEnv[key]; isSet {
+			change.FileEnv[key] = value
+		}
+	}
 }
 
 // isTracked needs git only within a work tree.

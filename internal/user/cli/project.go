@@ -23,6 +23,9 @@ var alwaysExcluded = []string{".git", "/.env"}
 
 // project is what a folder's files and the flags of deploy say together.
 type project struct {
+	// dotenv and configEnv are the variables of the folder's own .env and of tidewell.toml.
+	dotenv, configEnv map[string]string
+
 	commands procfile.Procfile
 	config   procfile.Config
 	assigned map[string]string // by -e
@@ -59,7 +62,10 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 	}
 	maps.Copy(config.Env, file.Env)
 	maps.Copy(config.Env, dotenv)
-	return project{commands: commands, config: config, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
+	if envFile != "" {
+		dotenv = nil
+	}
+	return project{commands: commands, config: config, dotenv: dotenv, configEnv: file.Env, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
 }
 
 func readOptional[T any](folder, name string, parse func([]byte) (T, error)) (parsed T, err error) {

@@ -1,30 +1,87 @@
 package cli
 
 import (
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/detect"
 )
 
-// variableFiles returns patterns that leave out of a site the files that hold its variables, whichever links lead to them.
-func variableFiles(folder, envFile string) (patterns []string) {
-	files := []string{envFile}
-	entries, _ := os.ReadDir(folder) // the upload meets the same error
-	for _, entry := range entries {
-		if name := entry.Name(); name == "tidewell.toml" || strings.HasPrefix(name, ".env") || strings.HasSuffix(name, ".env") {
-			files = append(files, filepath.Join(folder, name))
+// hideVariables keeps the files of variables out of a site, and names those that a visitor might look for. A build gets the ones that its tools read.
+func hideVariables(found *detect.App, folder, envFile string, exclude []string) {
+	uploaded, _ := bundle.Without(os.DirFS(folder), slices.Concat(found.Exclude, exclude)) // the upload meets the same error
+	forTools, _ := fs.Glob(uploaded, ".env.*")
+	if forTools = behindLinksIn(folder, forTools); len(found.Plan.Steps) == 0 {
+		forTools = nil
+	}
+	found.RemoveOnceBuilt(forTools)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(variableFiles(folder, envFile), behindLinksIn(folder, textsNamedEnv(uploaded))...)))) {
+		if !slices.Contains(forTools, name) {
+			found.Exclude = append(found.Exclude, "/"+strings.ReplaceAll(regexp.QuoteMeta(name), " ", `\ `))
+		}
+		if _, err := fs.Stat(uploaded, name); err == nil && !app.IsHiddenInSite(name) {
+			fmt.Fprintf(os.Stderr, "Leaving %s out of the site, since it may hold variables.\n", name)
 		}
 	}
-	for _, file := range files {
-		if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
+}
+
+// variableFiles returns the files that hold the app's variables, whichever links lead to them.
+func variableFiles(folder, envFile string) []string {
+	names, _ := fs.Glob(os.DirFS(folder), ".env*")
+	given, _ := filepath.Abs(envFile)
+	return behindLinksIn(folder, append([]string{given, "tidewell.toml"}, names...))
+}
+
+// textsNamedEnv passes over folders and binary files, such as textures.
+func textsNamedEnv(files fs.FS) (names []string) {
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if strings.HasSuffix(name, ".env") && isText(files, name) {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names
+}
+
+func isText(files fs.FS, name string) bool {
+	if info, err := fs.Stat(files, name); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := files.Open(name)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	head, _ := io.ReadAll(io.LimitReader(file, 512))
+	return strings.HasPrefix(http.DetectContentType(head), "text/") || assignment.Match(head)
+}
+
+// assignment is for text that begins as some binary format does, as BM_KEY=1 does.
+var assignment = regexp.MustCompile(`^[\w\s.]+=`)
+
+// behindLinksIn returns the files within folder that the names lead to.
+func behindLinksIn(folder string, names []string) (files []string) {
+	for _, name := range names {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(folder, name)
+		}
+		if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
 			continue
 		}
-		if name, err := filepath.Rel(behindLinks(folder), behindLinks(file)); err == nil && filepath.IsLocal(name) {
-			patterns = append(patterns, "/"+strings.ReplaceAll(regexp.QuoteMeta(filepath.ToSlash(name)), " ", `\ `))
+		if file, err := filepath.Rel(behindLinks(folder), behindLinks(name)); err == nil && filepath.IsLocal(file) {
+			files = append(files, filepath.ToSlash(file))
 		}
 	}
-	return patterns
+	return files
 }
 
 // behindLinks is for a name that exists.
@@ -32,4 +89,27 @@ func behindLinks(name string) string {
 	name, _ = filepath.Abs(name)
 	name, _ = filepath.EvalSymlinks(name)
 	return name
+}
+
+// nameLostLinks is for a site that no build sees.
+func nameLostLinks(folder string, exclude []string) {
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return // the upload meets the same error
+	}
+	defer root.Close()
+	uploaded, _ := bundle.Without(root.FS(), exclude)
+	_ = fs.WalkDir(uploaded, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Type() != fs.ModeSymlink || app.IsHiddenInSite(name) {
+			return nil
+		}
+		target, _ := filepath.Rel(behindLinks(folder), behindLinks(filepath.Join(folder, name)))
+		if _, err = root.Stat(name); err == nil {
+			_, err = fs.Stat(uploaded, filepath.ToSlash(target))
+		}
+		if err != nil || app.IsHiddenInSite(filepath.ToSlash(target)) {
+			fmt.Fprintf(os.Stderr, "Leaving out the link %q: it leads to nothing that is uploaded, or to a hidden file.\n", name)
+		}
+		return nil
+	})
 }

@@ -16,5 +16,5 @@ func TestFilesOfVariablesAreFoundBehindLinks(t *testing.T) {
 	for link, target := range map[string]string{"site/.env": "settings/live", "keys": "site/settings/given", "current": "site"} {
 		require.NoError(t, os.Symlink(target, link))
 	}
-	require.Equal(t, []string{"/settings/given", "/settings/live"}, variableFiles("current", "keys"))
+	require.Equal(t, []string{"settings/given", "settings/live"}, variableFiles("current", "keys"))
 }

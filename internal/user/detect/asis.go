@@ -15,7 +15,7 @@ import (
 // holds reports whether a name that matches is in the folder, or up to depth folders below it. It passes over the folders that skip names.
 func (f *folder) holds(pattern string, depth int, skip ...string) (found bool) {
 	wanted := regexp.MustCompile(pattern)
-	_ = fs.WalkDir(f, ".", func(name string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(f.FS, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return nil
 		} else if found = wanted.MatchString("/" + name); found {

@@ -3,7 +3,6 @@ package detect
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -13,8 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"tidewell/internal/app"
 	"tidewell/internal/build/plan"
+	"tidewell/internal/stack/bundle"
 )
 
 const (
@@ -35,6 +34,8 @@ type Given struct {
 	Static, Dockerfile string
 	// Variables has the values of those that the deploy sets, which may name folders.
 	Variables string
+	// Exclude has the patterns of files that are not uploaded.
+	Exclude []string
 	// RanAsItIs says that the app's current release is a folder that no plan has built, and PassedTrial that App.Trial has succeeded.
 	RanAsItIs, PassedTrial bool
 }
@@ -56,6 +57,8 @@ type App struct {
 	// Secret is a variable that needs a random value, unless the app has it or one of SecretUnless.
 	Secret       string
 	SecretUnless []string
+	// ProductionNames are the beginnings of the variables for which its tools put .env.production before .env.
+	ProductionNames []string
 	// Persist and Scratch are the folders that its framework writes to.
 	Persist, Scratch []string
 
@@ -94,7 +97,7 @@ func Folder(dir string, given Given) (App, error) {
 		return App{}, err
 	}
 	if found.Static != "" {
-		found.Exclude = append(found.Exclude, "/tidewell.toml", "*.env") // which may hold variables
+		found.Exclude = append(found.Exclude, "/tidewell.toml") // which may hold variables
 	}
 	return found, found.Plan.Check()
 }
@@ -118,7 +121,7 @@ func (f *folder) detect(given Given) (App, error) {
 		}
 	}
 	if site := f.siteFolder(); site != "" && given.Build == "" && !f.hasServer() {
-		return plainSite(site), nil
+		return f.plainSite(site), nil
 	} else if file := f.first("Dockerfile", "Containerfile"); file != "" && name == "" {
 		return App{Summary: "a " + file, Dockerfile: file}, nil
 	}
@@ -175,7 +178,12 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 		return App{}, nil
 	}
 	l, reason := present[0], ""
-	isSelfContained := l.bringsPackages(f, given) || slices.ContainsFunc(pathsIn(programOf(given.Web)), f.isCompiled)
+	files, err := bundle.Without(f.FS, given.Exclude)
+	if err != nil {
+		return App{}, err
+	}
+	uploaded := &folder{FS: files, dir: f.dir}
+	isSelfContained := l.bringsPackages(uploaded, given) || slices.ContainsFunc(pathsIn(programOf(given.Web)), uploaded.isCompiled)
 	switch {
 	case given.Runtime != "":
 	case given.Build != "":
@@ -243,6 +251,7 @@ func withAssets(own, assets App) App {
 	// An asset's build may call the app's own tools, as Tailwind does for gems.
 	firstBuild := slices.IndexFunc(append(slices.Clone(p.Steps), plan.Step{Title: buildTitle}), func(s plan.Step) bool { return s.Title == buildTitle })
 	p.Steps = slices.Insert(p.Steps, firstBuild, a.Steps...)
+	own.ProductionNames = append(own.ProductionNames, assets.ProductionNames...)
 	p.Caches = append(p.Caches, a.Caches...)
 	own.Exclude, own.Notices = append(own.Exclude, assets.Exclude...), append(own.Notices, assets.Notices...)
 	return own
@@ -254,43 +263,4 @@ func merged(tables ...map[string]string) map[string]string {
 		maps.Copy(all, table)
 	}
 	return all
-}
-
-// namedSite builds first only if there is a command for that.
-func (f *folder) namedSite(present []language, version string, given Given) (App, error) {
-	site := path.Clean(filepath.ToSlash(given.Static))
-	if !filepath.IsLocal(site) {
-		return App{}, errors.New("the static site's folder must be within the app's")
-	}
-	found := App{Summary: "a static site in " + site}
-	if len(present) > 0 {
-		found = f.planFor(present[0], version, given)
-	} else if given.Build != "" {
-		found.Plan.Steps = []plan.Step{{Title: buildTitle, Command: given.Build}}
-	}
-	if slices.ContainsFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle }) {
-		found.Web, found.Release, found.Static, found.Plan.Publish = "", "", cmp.Or(found.Static, app.StaticPages), []string{site}
-		return found, nil
-	} else if f.first(path.Join(site, "index.html")) == "" {
-		return App{}, fmt.Errorf(`%s has no index.html: name the site's folder, or add a line such as build = "make site" to tidewell.toml`, filepath.Join(f.dir, site))
-	}
-	return plainSite(site), nil
-}
-
-// plainSite is cut out on the node, so that the user's patterns mean what they say from the top.
-func plainSite(dir string) App {
-	if dir == "." {
-		return App{Summary: "a static site", Static: app.StaticPages}
-	}
-	top, _, _ := strings.Cut(dir, "/")
-	return App{Summary: "a static site in " + dir, Static: app.StaticPages, Exclude: []string{"/*", "!/" + regexp.QuoteMeta(top)}, Plan: plan.Plan{Publish: []string{dir}}}
-}
-
-func (f *folder) siteFolder() string {
-	for _, dir := range []string{".", "public", "dist", "build", "_site", "site", "www", "html", "docs"} {
-		if f.first(path.Join(dir, "index.html")) != "" && (dir != "docs" || f.first("Dockerfile", "Containerfile") == "") {
-			return dir
-		}
-	}
-	return ""
 }

@@ -31,7 +31,7 @@ func (f *folder) fail(name string, err error) {
 // first returns the first of the names that exists, or "".
 func (f *folder) first(names ...string) string {
 	for _, name := range names {
-		if _, err := fs.Stat(f, name); err == nil {
+		if _, err := fs.Stat(f.FS, name); err == nil {
 			return name
 		}
 	}
@@ -40,14 +40,14 @@ func (f *folder) first(names ...string) string {
 
 func (f *folder) glob(patterns ...string) (names []string) {
 	for _, pattern := range patterns {
-		found, _ := fs.Glob(f, pattern) // fails only for a bad pattern
+		found, _ := fs.Glob(f.FS, pattern) // fails only for a bad pattern
 		names = append(names, found...)
 	}
 	return names
 }
 
 func (f *folder) head(name string, bytes int64) []byte {
-	if info, err := fs.Stat(f, name); err != nil || !info.Mode().IsRegular() {
+	if info, err := fs.Stat(f.FS, name); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
 	file, err := f.Open(name)

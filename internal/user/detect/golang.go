@@ -73,7 +73,7 @@ func planGo(f *folder, given Given) App {
 func mainPackages(f *folder) (dirs []string) {
 	linux := build.Default
 	linux.GOOS, linux.GOARCH, linux.CgoEnabled = "linux", "amd64", true
-	_ = fs.WalkDir(f, ".", func(dir string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(f.FS, ".", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
 			return nil
 		} else if dir != "." && (matches(`^([._].*|vendor|testdata|node_modules|examples?)$`, entry.Name()) || f.first(dir+"/go.mod") != "") {

@@ -18,8 +18,8 @@ var node = language{
 	bringsPackages: func(f *folder, given Given) bool {
 		p := readPackage(f)
 		needsNone := len(p.Dependencies) == 0 && p.Workspaces == nil && p.buildScript() == "" && asksForNode(f).Want == ""
-		return f.first("node_modules", ".next/standalone", ".output/server") != "" || needsNone || f.first(".pnp.cjs", ".pnp.js") != "" && len(f.glob(".yarn/cache/*.zip")) > 0 ||
-			slices.ContainsFunc(pathsIn(given.Web), func(name string) bool { return f.first(strings.Split(name, "/")[0]+"/node_modules") != "" }) || f.startsBundle(p, given.Web)
+		return len(f.glob("node_modules/*", ".next/standalone/*", ".output/server/*")) > 0 || needsNone || f.first(".pnp.cjs", ".pnp.js") != "" && len(f.glob(".yarn/cache/*.zip")) > 0 ||
+			slices.ContainsFunc(pathsIn(given.Web), func(name string) bool { return len(f.glob(strings.Split(name, "/")[0]+"/node_modules/*")) > 0 }) || f.startsBundle(p, given.Web)
 	},
 }
 
@@ -138,6 +138,11 @@ func managerOf(f *folder, p packageJSON) manager {
 
 const toolsFolder = plan.OwnFolder + "/tools"
 
+// envReaders are the packages that read .env.production, each with the beginning of the names that it takes.
+var envReaders = map[string]string{
+	"vite": "VITE_", "astro": "PUBLIC_", "@sveltejs/kit": "PUBLIC_", "@rsbuild/core": "PUBLIC_", "react-scripts": "REACT_APP_", "@vue/cli-service": "VUE_APP_", "next": "", "dotenv-flow": "",
+}
+
 func planNode(f *folder, given Given) App {
 	p := readPackage(f)
 	m := managerOf(f, p)
@@ -162,6 +167,11 @@ func planNode(f *folder, given Given) App {
 	if p.uses("next") {
 		found.Exclude = append(found.Exclude, "/.next")
 		found.Plan.Caches, found.Scratch = append(found.Plan.Caches, ".next/cache"), []string{".next/cache"}
+	}
+	for tool, prefix := range envReaders {
+		if p.uses(tool) {
+			found.ProductionNames = append(found.ProductionNames, prefix)
+		}
 	}
 	if given.Web == "" {
 		startNode(f, p, &found, m.name, usesPnP)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/build/plan"
 )
 
 // nodeServers are packages that only a server needs.
@@ -58,6 +59,9 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		site(siteBuilder{name: "Next.js", kind: app.StaticPages, publish: []string{"out"}})
 	case p.uses("nuxt") && matches(`nux[ti] generate`, p.script("build")):
 		site(siteBuilder{name: "Nuxt", kind: app.StaticPages, publish: []string{".output/public", "dist"}})
+		if matches(`\bssr:\s*false`, f.code(f.glob("nuxt.config.*[jt]s")...)) {
+			found.Static = app.StaticApp
+		}
 	case line != "":
 		// A package manager that stays in front of the server is one more process to save and wake.
 		if found.Web = line; usesPnP || p.firstScript("pre"+script, "post"+script) != "" || strings.Contains(line, "npm_") {
@@ -75,7 +79,10 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		framework("SvelteKit", "node build")
 	case p.uses("@astrojs/node"):
 		framework("Astro", "node dist/server/entry.mjs")
-	case builds && builder >= 0 && (builder == 0 || !p.uses(nodeServers...)):
+	case builds && builder == 0:
+		site(siteBuilders[builder])
+		followStaticAdapter(f, found)
+	case builds && builder >= 0 && !p.uses(nodeServers...):
 		site(siteBuilders[builder])
 	case f.first("index.html") != "" && !f.hasServer():
 		if builds {
@@ -91,5 +98,19 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 				found.Web = "yarn " + found.Web
 			}
 		}
+	}
+}
+
+// followStaticAdapter reads where SvelteKit puts its pages, and which of them draws those that have no file.
+func followStaticAdapter(f *folder, found *App) {
+	config := f.code(f.first(f.glob("svelte.config.*[jt]s", "vite.config.*[jt]s")...))
+	option := func(name string) string { return find(`\b`+name+`["']?:\s*["'\x60]([\w./-]+)["'\x60]`, config) }
+	pages, fallback := path.Clean(cmp.Or(option("pages"), "build")), option("fallback")
+	if found.Plan.Publish = []string{pages}; fallback == "" || fallback == "404.html" {
+		return
+	}
+	if found.Static = app.StaticApp; fallback != "index.html" {
+		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: "Name the fallback",
+			Command: "cd " + quoted(pages) + " && for page in " + app.FallbackPage + " index.html; do test -e $page || cp " + quoted(fallback) + " $page; done"})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"tidewell/internal/app"
 )
 
 // serverFiles are names that pages alone have no use for.
@@ -21,19 +23,19 @@ var (
 )
 
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
-// With a front page at the top every folder would be, so all are searched.
+// All that would be is searched, and the top.
 func (f *folder) hasServer() (found bool) {
 	p, isWhole := readPackage(f), f.first("index.html") != ""
-	main := path.Clean(p.Main)
+	site, main := f.siteFolder(), path.Clean(p.Main)
 	namesProgram := scriptName.MatchString(main) && main != "index.js" && f.first(main) != "" // npm init writes index.js, whatever there is
 	if p.uses(nodeServers...) || isWhole && namesProgram || len(f.glob("*/*.php")) > 0 {
 		return true
 	}
-	_ = fs.WalkDir(f, ".", func(name string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(f.FS, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil || name == ".": // what cannot be read cannot be uploaded
 		case entry.IsDir():
-			if !isWhole || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") {
+			if !isWhole && !app.Within(name, site) || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") {
 				return fs.SkipDir
 			}
 		case slices.Contains(serverFiles, entry.Name()), path.Ext(name) == ".php", scriptName.MatchString(name) && serverScript.MatchString(f.scan(name)):

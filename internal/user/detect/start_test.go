@@ -68,3 +68,24 @@ func TestACommentDecidesNothing(t *testing.T) {
 func TestDjangoIsAskedWhichOfTwoDatabasesItUses(t *testing.T) {
 	expect(t, django, []expectation{{files{"s/settings.py": "A = 'django.db.backends.sqlite3'\nif 'DATABASE_URL' in env: A = b\n"}, `connection.vendor == "sqlite" or call_command("migrate"`}})
 }
+
+func TestPackagesThatAreNotUploadedAreInstalled(t *testing.T) {
+	project := files{"package.json": express, "node_modules/express/a": ""}
+	for _, pattern := range []string{"node_modules", "/node_modules/", "node_modules/*"} {
+		assert.Contains(t, describe(t, Given{Web: "npm start", Exclude: []string{pattern}}, project), "npm install", pattern)
+	}
+	assert.Contains(t, describe(t, Given{Web: "bin/shop", Exclude: []string{"bin"}}, files{"go.mod": "module shop\n", "main.go": program, "bin/shop": "\x7fELF"}), "go install")
+}
+
+func TestASinglePageAppIsKnownByItsSettings(t *testing.T) {
+	expect(t, files{"package.json": `{"devDependencies": {"@sveltejs/adapter-static": "3"}, "scripts": {"build": "b"}}`}, []expectation{
+		{files{"svelte.config.js": "adapter({fallback: undefined}) // fallback: 'index.html'"}, "static=pages [build]"},
+		{files{"svelte.config.js": "adapter({fallback: 'index.html'})"}, "static=app [build]"},
+		{files{"svelte.config.js": "adapter({pages: './www', fallback: '200.html'})"}, "static=app [www]"},
+		{files{"package.json": `{"dependencies": {"nuxt": "4"}, "scripts": {"build": "nuxt generate"}}`, "nuxt.config.ts": "{ssr: false}"}, "static=app"},
+	})
+}
+
+func TestAServerDeepInASitesFolderIsNotPublished(t *testing.T) {
+	expect(t, files{"public/index.html": ""}, []expectation{{files{"public/api/v1/config.php": ""}, "beside a server's source"}})
+}

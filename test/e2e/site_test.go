@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"tidewell/test/harness"
+)
+
+func aSiteHasAllItsFiles(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{
+		"public/index.html": "home", "public/sky.env": "\x86\x16\x00", "public/process.env/index.html": "manual", "public/old.env": "BM=1",
+		"assets/a.css": "style", "fonts/a.ttf": "font", ".keys/a": "secret",
+	})
+	shellIn(t, dir, "ln -s ../assets public; ln -s ../fonts assets; ln -s . assets/again; ln -s ../.keys public/keys; ln -s .. public/top; ln -s /etc public/etc")
+	output := deployed(t, c, name, dir)
+	for path, want := range map[string]string{"/sky.env": "\x86\x16\x00", "/process.env/": "manual", "/assets/a.css": "style", "/assets/fonts/a.ttf": "font"} {
+		assert.Equal(t, want, c.Get(c.Nodes[1], name, path).Body)
+	}
+	for named, below := range map[string]string{"/old.env": "", "/keys": "/a", "/top": "/fonts/a.ttf", "/etc": "/passwd", "/assets/again": "/a.css"} {
+		assert.Equal(t, http.StatusNotFound, c.Get(c.Nodes[1], name, named+below).Status, named)
+		assert.Contains(t, output, "public"+named)
+	}
+	assert.Contains(t, deployed(t, c, name, dir+"/public"), `the link "assets"`)
+}
+
+// The build reads its variables in Vite's order.
+func aBuildGetsItsProductionVariables(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{
+		"package.json": `{"scripts": {"build": "sh build"}, "devDependencies": {"vite": "file:vite"}}`, "vite/package.json": "{}",
+		"build": `given=$VITE_API; . ./.env.production; printf "${given:-$VITE_API} $VITE_NAME" >index.html`,
+		".env":  "VITE_API=laptop\nVITE_NAME=shop\n", "live": "VITE_API=live\n",
+	})
+	shellIn(t, dir, "ln -s live .env.production")
+	c.Deploy(name, dir, "--static", ".")
+	assert.Equal(t, "live shop", c.Get(c.Nodes[0], name, "/").Body)
+	assert.NotContains(t, c.Get(c.Nodes[0], name, "/live").Body, "VITE_API")
+}
