@@ -291,6 +291,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
+| [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
@@ -387,6 +388,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
 | [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
+| [dotenv-overrules-production](bugs/fixed/dotenv-overrules-production.md) | B | A developer's `.env` overruled `.env.production` in a build. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
 | [durable-switch-empties-cache](bugs/fixed/durable-switch-empties-cache.md) | B | A deploy that makes a cache durable empties it, and succeeds, if the disk is short or the installed Redis is an earlier one. | fixed |
 | [earlier-node-removes-domain](bugs/fixed/earlier-node-removes-domain.md) | B | A node of an earlier release that got back into an upgraded cluster could remove a domain that its app went on serving | fixed |
@@ -402,6 +404,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [hint-reaches-old-app](bugs/fixed/hint-reaches-old-app.md) | B | A moved domain reached its old app, if that app had not been told of the move | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
+| [ignored-packages-skip-build](bugs/fixed/ignored-packages-skip-build.md) | B | A folder whose packages were left out of the upload was not built. | fixed |
 | [image-files-hidden](bugs/fixed/image-files-hidden.md) | B | An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
@@ -422,9 +425,13 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
 | [site-answers-depend-on-node](bugs/fixed/site-answers-depend-on-node.md) | B | A site's types and 404s depended on the state of its node. | fixed |
+| [site-build-lacks-env-production](bugs/fixed/site-build-lacks-env-production.md) | B | A site's build did not get `.env.production`. | fixed |
+| [site-drops-pages-named-env](bugs/fixed/site-drops-pages-named-env.md) | B | A site silently lost every file and folder whose name ends in `.env`. | fixed |
+| [site-loses-linked-files](bugs/fixed/site-loses-linked-files.md) | B | A site lost the files that it linked to from beside its folder. | fixed |
 | [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
 | [site-serves-damaged-file](bugs/fixed/site-serves-damaged-file.md) | B | A site's replica served damaged files with 200, and lost ones as 404. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
+| [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
 | [tmp-library-swapped](bugs/fixed/tmp-library-swapped.md) | B | After a wake, `dlopen` of a library in `/tmp` could return another one. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
