@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,29 @@ func TestWorkersStopInOrderAfterAFailedBootAndTheAppIsTriedAgain(t *testing.T) {
 	s.makeFile("go")
 	s.awaitFile("returned")
 	s.awaitFile("again")
+}
+
+func TestAStopWaitsForSidekiqUnlessTheStackMustLeave(t *testing.T) {
+	t.Parallel()
+	const sidekiq = `process.title = "sidekiq 7.3.9 my shop [1 of 5 busy]"; const fs = require("fs")
+		process.on("SIGTERM", () => setInterval(() => fs.existsSync("/data/go") && process.exit(fs.writeFileSync("/data/returned", "")), 20))
+		fs.writeFileSync("/data/begun", ""); setInterval(() => {}, 1e6)`
+	for _, mustLeave := range []bool{false, true} {
+		s := puppetStack(t, Options{})
+		s.spec.Release.Web = shell("node -e '" + sidekiq + "' & exec node server.js")
+		s.restart()
+		s.eval("1")
+		s.awaitFile("begun")
+		old := s.running()[app.Web]
+		old.StopTimeout = time.Millisecond
+		s.SetRelease(s.nextRelease("green"), s.spec.BundleDir)
+		if mustLeave {
+			s.HurryOldVersions(0, time.Second)
+			require.NoError(t, s.wait(s.context(), old.gone))
+			continue
+		}
+		time.Sleep(500 * time.Millisecond)
+		s.makeFile("go")
+		s.awaitFile("returned")
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -33,6 +35,7 @@ type Instance struct {
 	cancel   context.CancelCauseFunc
 	work     sync.WaitGroup // all that Kill waits for; see spawn
 	killOnce sync.Once
+	leavesBy atomic.Pointer[time.Time] // when the stack last had to be ready to leave
 
 	networkMu sync.Mutex
 	opened    *network // made on first use

@@ -345,6 +345,7 @@ func (in *Instance) retire(old *process, drain time.Duration) {
 // HurryOldVersions leaves the versions that deploys have replaced at most drain more for their connections,
 // and less if their stop could then outlast goneWithin. A freeze would wait for each of the channels.
 func (in *Instance) HurryOldVersions(drain, goneWithin time.Duration) (gone []<-chan struct{}) {
+	in.leavesBy.Store(new(time.Now().Add(goneWithin)))
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for old := range in.processes {

@@ -7,6 +7,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // watch waits for a part's process to end, and leaves the part ready to boot.
@@ -95,9 +97,8 @@ func (p *process) stop(note string) {
 	}
 	p.stopNote.Store(&note)
 	p.listener.Close()
-	overdue := time.AfterFunc(p.StopTimeout, func() { p.overdue.Store(true); p.cell.Init.Kill() })
+	go p.killWhenOverdue(time.Now())
 	go func() {
-		defer overdue.Stop()
 		if p.volume != app.Web { // a server has only so long to save its data
 			defer p.net.box.LiftCPULimit()()
 		}
@@ -106,6 +107,23 @@ func (p *process) stop(note string) {
 		}
 		<-p.cell.Init.Done()
 	}()
+}
+
+// killWhenOverdue waits on for a Sidekiq. That leaves at its own timeout, which only it knows, and a kill would lose its jobs.
+func (p *process) killWhenOverdue(began time.Time) {
+	const lookEvery = 250 * time.Millisecond
+	ctx, cancel := p.whileAlive()
+	defer cancel()
+	for pause := p.StopTimeout; wait.For(ctx, pause); pause = lookEvery {
+		end := began.Add(service.SidekiqStopLimit)
+		if by := p.in.leavesBy.Load(); by != nil && by.After(began) && by.Before(end) {
+			end = *by
+		}
+		if time.Until(end) < lookEvery || !p.hasSidekiq() {
+			p.overdue.Store(true)
+			p.cell.Init.Kill()
+		}
+	}
 }
 
 func (p *process) askToLeave() error {

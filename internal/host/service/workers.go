@@ -21,6 +21,9 @@ const (
 // workersStopTimeout outlasts the 25 s after which Sidekiq puts its unfinished jobs back, with time to do so on a busy node.
 const workersStopTimeout = 35 * time.Second
 
+// SidekiqStopLimit is how long a stop waits for a Sidekiq, which may hang.
+const SidekiqStopLimit = 10 * time.Minute
+
 var sidekiqTitle = regexp.MustCompile(`^sidekiq \d\S* .*\[\d+ of \d+ busy\]`)
 
 // IsSidekiq reports whether a process has the title that Sidekiq takes as it begins to work.
