@@ -255,6 +255,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [build-leaves-its-folder](bugs/fixed/build-leaves-its-folder.md) | A | A build could overwrite or read any file of its node. | fixed |
 | [closed-connection-loses-bytes](bugs/fixed/closed-connection-loses-bytes.md) | A | Some minutes after a wake, most unread bytes of a closed TCP connection were gone. | fixed |
 | [copied-database-gets-journal](bugs/fixed/copied-database-gets-journal.md) | A | A deploy put a developer's SQLite journal beside the live database. | fixed |
+| [crash-loses-sidekiq-job](bugs/fixed/crash-loses-sidekiq-job.md) | A | A crash loses the job that Sidekiq is running. | closed |
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
@@ -292,6 +293,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
+| [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
