@@ -58,6 +58,7 @@ func TestBuilds(t *testing.T) {
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
 		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe, "whole": aSiteHasAllItsFiles, "modes": aBuildGetsItsProductionVariables,
+		"scripts": scriptsRunAsInAClone,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,6 +93,19 @@ func aRepositoryIsBuiltAndRebuilt(t *testing.T, c *harness.Cluster, name string)
 	require.Contains(t, c.Refused("deploy", name, repository), ".nvmrc asks for node 89, and this cluster has 90.1.0")
 	require.Equal(t, "hello,two,90", c.Get(c.Nodes[2], name, "/").Body)
 	require.Len(t, releases(t, c, name), 2)
+}
+
+func scriptsRunAsInAClone(t *testing.T, c *harness.Cluster, name string) {
+	const scripts = `"version": "2.1.0", "scripts": {"build": "cd client && npm install && test -e node_modules/tool", "start": "node web.js"}}`
+	dir := harness.Folder(t, map[string]string{
+		"client/package.json": `{"devDependencies": {"tool": "file:tool"}}`, "client/tool/package.json": "{}",
+		"web.js": `const e = process.env; require("http").createServer((_, w) => w.end([e.npm_package_version, e.npm_package_config_coin].join())).listen(e.PORT)`,
+	})
+	for config, want := range map[string]string{`{`: "2.1.0,", `{"config": {"coin": "EUR"}, `: "2.1.0,EUR"} {
+		harness.WriteFiles(t, dir, map[string]string{"package.json": config + scripts})
+		c.Deploy(name, dir)
+		requireWakesWith(t, c, name, want)
+	}
 }
 
 func pythonGetsAnEnvironment(t *testing.T, c *harness.Cluster, name string) {

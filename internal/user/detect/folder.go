@@ -11,7 +11,6 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"tidewell/internal/build/plan"
 	"tidewell/internal/user/procfile"
 )
 
@@ -90,50 +89,6 @@ func find(pattern, text string) string {
 }
 
 func matches(pattern, text string) bool { return regexp.MustCompile(pattern).MatchString(text) }
-
-// ask is one place that may name a version.
-type ask struct{ file, version string }
-
-func firstAsk(r plan.Runtime, asks ...ask) plan.Runtime {
-	for _, a := range asks {
-		if a.version = strings.TrimSpace(a.version); a.version == "latest" || a.version == "system" {
-			break
-		} else if a.version != "" {
-			r.Want, r.AskedIn = a.version, a.file
-			break
-		}
-	}
-	return r
-}
-
-// versionFile reads one such as .nvmrc, without a prefix such as "ruby-" or "v".
-func (f *folder) versionFile(name string) ask {
-	return ask{name, find(`(?m)^\s*(?:c?python[-@]?|ruby-|go|v)?([^#\s]+)`, f.text(name))}
-}
-
-// toolVersion reads the files of asdf and mise. Tool is a pattern of its names.
-func (f *folder) toolVersion(tool string) ask {
-	for _, name := range []string{".tool-versions", "mise.toml", ".mise.toml"} {
-		if version := find(`(?m)^\s*(?:`+tool+`)[\s=]+["']?(\d[^\s"'#]*)`, f.text(name)); version != "" {
-			return ask{name, version}
-		}
-	}
-	return ask{}
-}
-
-var pessimistic = regexp.MustCompile(`~[=>]\s*(\d+\.\d+(\.\d+)?)`)
-
-// asRange rewrites Python's and Ruby's notation for versions in npm's.
-func asRange(versions string) string {
-	versions = pessimistic.ReplaceAllStringFunc(versions, func(clause string) string {
-		match := pessimistic.FindStringSubmatch(clause)
-		if match[2] == "" {
-			return "^" + match[1]
-		}
-		return "~" + match[1]
-	})
-	return strings.NewReplacer("===", "", "==", "").Replace(versions)
-}
 
 // quoted returns text as one word for the shell.
 func quoted(text string) string {

@@ -21,3 +21,12 @@ func FuzzCode(f *testing.F) {
 		}
 	})
 }
+
+func FuzzVersions(f *testing.F) {
+	f.Add(">=3.11.0rc1, !=3.12.*, ~=3.1, <=4")
+	f.Add("lts/-9")
+	f.Fuzz(func(t *testing.T, text string) {
+		require.Equal(t, nodeRange(text), nodeRange(nodeRange(text)))
+		require.Equal(t, strings.Count(text, ","), strings.Count(asRange(text), ","))
+	})
+}

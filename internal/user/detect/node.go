@@ -3,6 +3,7 @@ package detect
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -25,6 +26,8 @@ var node = language{
 
 // packageJSON takes any value where projects are known to give odd ones.
 type packageJSON struct {
+	Name, Version                 string
+	Config                        map[string]any
 	Main, PackageManager          string
 	Scripts                       map[string]any
 	Dependencies, DevDependencies map[string]any
@@ -34,7 +37,12 @@ type packageJSON struct {
 
 func readPackage(f *folder) (p packageJSON) {
 	if text := f.text("package.json"); text != "" {
-		f.fail("package.json", json.Unmarshal([]byte(text), &p))
+		err := json.Unmarshal([]byte(text), &p)
+		if odd, _ := errors.AsType[*json.UnmarshalTypeError](err); odd == nil {
+			f.fail("package.json", err)
+		} else if odd.Field == "" { // a field of another type is left empty, as npm passes over it
+			f.fail("package.json", errors.New("it must hold an object, within { and }"))
+		}
 	}
 	return p
 }
@@ -61,35 +69,24 @@ func (p packageJSON) uses(names ...string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return p.Dependencies[name] != nil || p.DevDependencies[name] != nil })
 }
 
-var longTermLines = map[string]string{"fermium": "14", "gallium": "16", "hydrogen": "18", "iron": "20", "jod": "22", "krypton": "24"}
-
-const nodeLongTerm = "24"
+// usualNode is the newest line for an app that names none.
+const usualNode = "24"
 
 func asksForNode(f *folder) plan.Runtime {
 	p := readPackage(f)
-	r := plan.Runtime{Name: "node", Prefer: "<=" + nodeLongTerm}
+	r := plan.Runtime{Name: "node", Prefer: "<=" + usualNode}
 	engines := ask{"package.json", textIn(p.Engines, "node")}
 	devRuntime := ask{}
 	if textIn(p.DevEngines.Runtime, "name") == "node" {
 		devRuntime = ask{"package.json", textIn(p.DevEngines.Runtime, "version")}
 	}
-	pinned := firstAsk(r, f.versionFile(".nvmrc"), f.versionFile(".node-version"), ask{"package.json", textIn(p.Volta, "node")}, f.toolVersion("nodejs|node"), devRuntime)
+	pinned := firstAsk(r, f.versionFile(".nvmrc"), f.versionFile(".node-version"), ask{"package.json", textIn(p.Volta, "node")}, f.toolVersion("node", "nodejs"), devRuntime)
 	// Where both are given, the range is what the app needs, and the pin what its authors use.
 	if r = firstAsk(pinned, engines); r.Want != pinned.Want && pinned.Want != "" {
 		r.Prefer = nodeRange(pinned.Want)
 	}
 	r.Want = nodeRange(r.Want)
 	return r
-}
-
-func nodeRange(version string) string {
-	version = strings.ToLower(version)
-	if name, isLongTerm := strings.CutPrefix(version, "lts"); isLongTerm {
-		return cmp.Or(longTermLines[strings.TrimPrefix(name, "/")], nodeLongTerm)
-	} else if slices.Contains([]string{"*", "node", "stable", "latest", "current"}, version) {
-		return ""
-	}
-	return version
 }
 
 // manager is npm or one of its kind.
@@ -151,6 +148,8 @@ func planNode(f *folder, given Given) App {
 		Path: []string{appDir + "/" + toolsFolder + "/node_modules/.bin", ownDir + "/node/bin", appDir + "/node_modules/.bin"},
 		Env: map[string]string{
 			"npm_config_cache": cache + "/npm", "npm_config_update_notifier": "false", "npm_config_audit": "false", "npm_config_fund": "false",
+			// NODE_ENV would keep its tools from an install that a script starts. npm takes no empty list, so these two cancel out.
+			"npm_config_omit": "peer", "npm_config_include": "peer", "YARN_PRODUCTION": "false",
 			"XDG_DATA_HOME": cache, "YARN_CACHE_FOLDER": cache + "/yarn", "HUSKY": "0", "ASTRO_TELEMETRY_DISABLED": "1", "NUXT_TELEMETRY_DISABLED": "1",
 		},
 	}

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -64,8 +65,11 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		}
 	case line != "":
 		// A package manager that stays in front of the server is one more process to save and wake.
-		if found.Web = line; usesPnP || p.firstScript("pre"+script, "post"+script) != "" || strings.Contains(line, "npm_") {
+		if found.Web = line; usesPnP || p.firstScript("pre"+script, "post"+script) != "" || strings.Contains(line, "npm_") ||
+			len(p.Config) > 0 || matches(`(?m)^\s*(node-options|script-shell)\b`, f.scan(".npmrc")) {
 			found.Web = manager + " run " + script
+		} else {
+			found.Env = merged(found.Env, p.scriptEnv(script))
 		}
 		if p.uses("next") {
 			framework("Next.js", found.Web)
@@ -113,4 +117,14 @@ func followStaticAdapter(f *folder, found *App) {
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: "Name the fallback",
 			Command: "cd " + quoted(pages) + " && for page in " + app.FallbackPage + " index.html; do test -e $page || cp " + quoted(fallback) + " $page; done"})
 	}
+}
+
+// scriptEnv returns what npm tells a script of its package.
+func (p packageJSON) scriptEnv(script string) map[string]string {
+	env := map[string]string{
+		"npm_package_name": p.Name, "npm_package_version": p.Version, "npm_package_engines_node": textIn(p.Engines, "node"),
+		"npm_package_json": appDir + "/package.json", "npm_lifecycle_event": script, "INIT_CWD": appDir,
+	}
+	maps.DeleteFunc(env, func(_, value string) bool { return value == "" })
+	return env
 }

@@ -44,8 +44,11 @@ func asksForPython(f *folder) plan.Runtime {
 	if poetry := project.Tool.Poetry; poetry != nil {
 		declared = cmp.Or(declared, textIn(poetry.Dependencies, "python"))
 	}
+	inPipfile := func(key string) ask {
+		return ask{"Pipfile", find(`(?m)^\s*`+key+`\s*=\s*["']([^"']+)`, f.scan("Pipfile"))}
+	}
 	return firstAsk(plan.Runtime{Name: "python", Prefer: "<=3.14"}, f.versionFile(".python-version"), f.versionFile("runtime.txt"), f.toolVersion("python"),
-		ask{"Pipfile", find(`(?m)^python_(?:full_)?version\s*=\s*["']([^"']+)`, f.scan("Pipfile"))}, ask{"pyproject.toml", asRange(declared)})
+		inPipfile("python_full_version"), inPipfile("python_version"), ask{"pyproject.toml", asRange(declared)})
 }
 
 const (
