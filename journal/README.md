@@ -381,6 +381,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [postgres-mixed-modules](bugs/fixed/postgres-mixed-modules.md) | B15 | A PostgreSQL that is awake while its package is updated can load new modules into the old server. | fixed |
 | [added-domain-leads-elsewhere](bugs/fixed/added-domain-leads-elsewhere.md) | B | After `domains add`, visitors got 404 or the former app. | fixed |
 | [archive-called-current](bugs/fixed/archive-called-current.md) | B | The archive called apps current that a restore gave back wrong, or not at all | fixed |
+| [asked-runtime-not-run](bugs/fixed/asked-runtime-not-run.md) | B | A version in a form that the client did not know was neither run nor refused. | fixed |
 | [broken-release-replaces-stopped-app](bugs/fixed/broken-release-replaces-stopped-app.md) | B | A release with a broken front page replaced a working one that was stopped. | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
 | [cancelled-deploy-mixes-files](bugs/fixed/cancelled-deploy-mixes-files.md) | B | A cancelled deploy left a mix of two releases' files. | fixed |
@@ -415,6 +416,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
+| [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
 | [refusing-release-goes-live](bugs/fixed/refusing-release-goes-live.md) | B | A release that turned every request away replaced a working one. | fixed |
@@ -423,6 +425,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
+| [scripts-differ-from-a-clone](bugs/fixed/scripts-differ-from-a-clone.md) | B | A Node app's scripts lacked npm's variables, and the tools of a nested project. | fixed |
 | [shared-files-look-changed](bugs/fixed/shared-files-look-changed.md) | B | A deploy makes a running app's files look changed, and locks on a runtime's files cross apps. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
@@ -568,6 +571,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
+| [package-json-refused](bugs/fixed/package-json-refused.md) | C | A `package.json` that npm takes was refused with an error about a Go struct. | fixed |
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
