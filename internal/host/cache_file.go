@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/aof"
+	"tidewell/internal/host/apart"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
@@ -43,18 +46,26 @@ func (in *Instance) mendCacheFile(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)
 	}
+	defer in.unlimitCache()()
+	var notice strings.Builder
+	if err = cacheMending.Run(ctx, path, &notice); notice.Len() > 0 {
+		in.log.Printf("%s", notice.String())
+	}
+	return err
+}
+
+var cacheMending = apart.Register("tidewell-mend-cache", func(path string, notice io.Writer) error {
 	dir, err := os.OpenRoot(path)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	defer in.unlimitCache()()
 	removed, err := aof.Mend(dir)
 	if removed > 0 {
-		in.log.Printf("%s boots without %d bytes of writes that a crash left unfinished", app.Cache, removed)
+		fmt.Fprintf(notice, "%s boots without %d bytes of writes that a crash left unfinished", app.Cache, removed)
 	}
 	return err
-}
+})
 
 func (in *Instance) unlimitCache() (limit func()) {
 	if in.spec.Unlimit == nil {

@@ -19,6 +19,7 @@ type follower struct {
 	Job
 	files, data *os.Root
 	notices     io.Writer
+	movesFiles  bool // into or out of a persisted folder
 	record
 }
 
@@ -40,14 +41,26 @@ func (j Job) follow(files, data *os.Root, notices io.Writer) (err error) {
 	if j.Standing == Failed {
 		return f.endSwaps(f.undo)
 	}
+	f.movesFiles = len(f.Swaps) > 0
+	defer func() {
+		if j.Standing == Current && errors.Is(err, syscall.ENOSPC) && !f.movesFiles {
+			err = nil // only notes and copies are left for a later start, and it takes a command to make room
+		}
+	}()
 	if f.Merged != source {
 		if err := f.endSwaps(f.undoUnlessWritten); err != nil {
 			return err
 		}
+		var lackOfRoom error
 		for _, folder := range j.Persist {
-			if err := f.followIn(folder); err != nil {
+			if err := f.followIn(folder); errors.Is(err, syscall.ENOSPC) && !f.movesFiles {
+				lackOfRoom = err
+			} else if err != nil {
 				return err
 			}
+		}
+		if lackOfRoom != nil {
+			return lackOfRoom
 		}
 		f.Merged = source
 		if err := f.save(); err != nil {

@@ -279,16 +279,44 @@ func TestAnUnwrittenFolderOfFormat5FollowsAReleaseThatDropsAFile(t *testing.T) {
 	}
 }
 
-func TestFilesThatCannotAllBePutAsideTakeNoRoom(t *testing.T) {
+func smallVolume(t *testing.T) *os.Root {
 	dir := t.TempDir()
 	require.NoError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=256k"))
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
 	data, err := os.OpenRoot(dir)
 	require.NoError(t, err)
-	defer data.Close()
+	t.Cleanup(func() { _ = data.Close() })
+	return data
+}
+
+func TestFilesThatCannotAllBePutAsideTakeNoRoom(t *testing.T) {
+	data := smallVolume(t)
 	edit(t, data, persisted, "own=x")
 	large := strings.Repeat("x", 150<<10)
-	_, err = run(t, data, "a="+large+" b="+large, Job{Standing: OnTrial})
+	_, err := run(t, data, "a="+large+" b="+large, Job{Standing: OnTrial})
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Zero(t, len(contents(data, aside)))
+}
+
+func TestASecondFailureKeepsWhatTheFirstWrote(t *testing.T) {
+	data := newRoot(t)
+	deploy(t, data, "a=1")
+	for _, written := range []string{"db=orders", "db=", "db/x=1"} {
+		start(t, data, "a=2", OnTrial)
+		edit(t, data, persisted, written)
+		start(t, data, "a=2", Failed)
+	}
+	require.Equal(t, "db=orders", contents(data, ".persisted/.from-failed-deploy/app/up"))
+	require.Equal(t, "db=", contents(data, ".persisted/.from-failed-deploy-2/app/up"))
+	require.Equal(t, "db/x=1", contents(data, ".persisted/.from-failed-deploy-3/app/up"))
+}
+
+func TestTheCurrentReleaseStartsOnAFullVolumeAfterAFailedDeploy(t *testing.T) {
+	data := smallVolume(t)
+	deploy(t, data, "a=1")
+	edit(t, data, persisted, "own=x")
+	start(t, data, "a=2", OnTrial)
+	require.ErrorIs(t, data.WriteFile("large", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
+	start(t, data, "a=1", Current)
+	require.Equal(t, "a=1 own=x", contents(data, persisted))
 }

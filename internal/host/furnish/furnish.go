@@ -1,30 +1,23 @@
 // Package furnish gives an app's writable folders the files that its release has at their paths.
 //
-// It works in a process of its own, as the tenant: a node must not wait for a volume that it serves,
-// nor follow a tenant's links as root. So main must call reexec.Init.
+// It works in a process of its own, as the tenant, so that no link of the tenant's is followed as root.
 package furnish
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 
-	"github.com/moby/sys/reexec"
-
 	"tidewell/internal/app"
+	"tidewell/internal/host/apart"
 )
 
-const helperName = "tidewell-furnish"
-
-func init() { reexec.Register(helperName, runHelper) }
+var work = apart.Register("tidewell-furnish", Job.doAsTenant, ErrNotAlone)
 
 // Job is the work for one start of a program. The folders are paths in its sandbox.
 type Job struct {
@@ -60,8 +53,6 @@ const (
 // ErrNotAlone means that a persisted folder's files must change, which they do only while no program has the volume.
 var ErrNotAlone = errors.New("the release changes the files of a persisted folder that another program uses")
 
-const notAloneStatus = 3
-
 // Run does the job in the sandbox whose root is given. It tells notices what of the release the app will not see.
 func (j Job) Run(ctx context.Context, sandboxRoot *os.File, notices io.Writer) error {
 	return j.run(ctx, notices, sandboxRoot)
@@ -74,35 +65,14 @@ func (j Job) RunOnVolume(ctx context.Context, dir string, notices io.Writer) err
 }
 
 func (j Job) run(ctx context.Context, notices io.Writer, files ...*os.File) error {
-	input, _ := json.Marshal(j) // of plain values
-	var complaint bytes.Buffer
-	cmd := exec.CommandContext(ctx, reexec.Self())
-	cmd.Args = []string{helperName}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(input), notices, &complaint, files
-	if err := cmd.Run(); cmd.ProcessState.ExitCode() == notAloneStatus {
-		return ErrNotAlone
-	} else if err != nil {
-		return fmt.Errorf("fill the app's writable folders: %s", cmp.Or(strings.TrimSpace(complaint.String()), err.Error()))
+	if err := work.Run(ctx, j, notices, files...); err != nil {
+		return fmt.Errorf("fill the app's writable folders: %w", err)
 	}
 	return nil
 }
 
-func runHelper() {
-	var job Job
-	err := json.NewDecoder(os.Stdin).Decode(&job)
-	if err == nil {
-		err = job.doAsTenant("/proc/self/fd/3")
-	}
-	if errors.Is(err, ErrNotAlone) {
-		os.Exit(notAloneStatus)
-	} else if err != nil {
-		fmt.Fprint(os.Stderr, err)
-		os.Exit(1)
-	}
-	os.Exit(0)
-}
-
-func (j Job) doAsTenant(sandboxRoot string) error {
+func (j Job) doAsTenant(notices io.Writer) error {
+	const sandboxRoot = "/proc/self/fd/3"
 	files, filesErr := os.OpenRoot(j.Files)
 	data, dataErr := os.OpenRoot(cmp.Or(j.Volume, sandboxRoot+app.DataDir))
 	var temp *os.Root
@@ -118,7 +88,7 @@ func (j Job) doAsTenant(sandboxRoot string) error {
 		return err
 	}
 	syscall.Umask(0o022)
-	return j.do(files, data, temp, os.Stdout)
+	return j.do(files, data, temp, notices)
 }
 
 func (j Job) do(files, data, temp *os.Root, notices io.Writer) (err error) {

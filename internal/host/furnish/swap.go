@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 )
 
 // swap is the exchange of a folder's files for a release's. The record has each phase before it begins, so it can be undone from anywhere.
@@ -33,6 +34,7 @@ func (f *follower) enter(s *swap, p phase) error {
 }
 
 func (f *follower) swapIn(folder string, shipped tree) error {
+	f.movesFiles = true
 	s := &swap{Folder: folder, Before: f.Stock.within(folder), After: shipped}
 	if f.Standing == OnTrial {
 		s.Beside = f.Live
@@ -128,13 +130,17 @@ func (f *follower) undo(s *swap) error {
 		if err := f.enter(s, newMoving); err != nil {
 			return err
 		}
-		kept, err := f.sift(place, s.Folder, failedDir, func(below string) bool {
+		shelter, err := f.unusedShelter(s.Folder)
+		if err != nil {
+			return err
+		}
+		kept, err := f.sift(place, s.Folder, shelter, func(below string) bool {
 			return s.drops(below) || !f.holds(place+below, s.After[keyOf(s.Folder+below)].version)
 		})
 		if err != nil {
 			return err
 		} else if len(kept) > 0 {
-			fmt.Fprintf(f.notices, "%s is again as it was. What the failed release wrote there, %s, is in %s.\n", s.Folder, some(kept), failedDir)
+			fmt.Fprintf(f.notices, "%s is again as it was. What the failed release wrote there, %s, is in %s.\n", s.Folder, some(kept), shelter)
 		}
 		if err := f.enter(s, oldMoving); err != nil {
 			return err
@@ -142,6 +148,17 @@ func (f *follower) undo(s *swap) error {
 	}
 	f.Stock.replace(s.Folder, s.Before)
 	return moveEntries(f.data, s.parked(), place)
+}
+
+// unusedShelter returns failedDir, with a number if an earlier failure has left files of that folder there.
+func (f *follower) unusedShelter(folder string) (string, error) {
+	for n, shelter := 2, failedDir; ; n, shelter = n+1, fmt.Sprint(failedDir, "-", n) {
+		if _, err := f.data.Lstat(onVolume(shelter) + folder); errors.Is(err, fs.ErrNotExist) {
+			return shelter, nil
+		} else if err != nil && !errors.Is(err, syscall.ENOTDIR) {
+			return "", err
+		}
+	}
 }
 
 // settle removes the old files that the release has replaced, and keeps in droppedDir those that it lacks.
