@@ -288,6 +288,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
 | [rewrite-drops-pending-entries](bugs/fixed/rewrite-drops-pending-entries.md) | A | A rewrite of Redis's file dropped pending entries of streams | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
+| [second-failure-deletes-kept-file](bugs/fixed/second-failure-deletes-kept-file.md) | A | A second failed deploy overwrote the only copy of a store, which the first had put aside. | fixed |
 | [server-exit-kills-workers](bugs/fixed/server-exit-kills-workers.md) | A | A worker's running job was lost when the app's server exited. | fixed |
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
@@ -551,11 +552,13 @@ A closed one needed no fix, or has none and is a stated limit.
 | [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
+| [durable-boot-freezes-node](bugs/fixed/durable-boot-freezes-node.md) | C | The boot of a durable Redis could freeze its whole node until it was killed. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
 | [expiry-cut-short](bugs/fixed/expiry-cut-short.md) | C | An expired fork kept its name and domains, and answered 503. | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
+| [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
