@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	listTimeout, listLife = 20 * time.Second, time.Hour
+	listTimeout, listLife = time.Minute, time.Hour
 	// unusedLife is how long a runtime that no release has is kept for builds.
 	unusedLife = 30 * 24 * time.Hour
 )

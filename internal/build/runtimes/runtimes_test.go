@@ -3,6 +3,7 @@ package runtimes
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"fmt"
@@ -35,7 +36,7 @@ func archiveOf(t *testing.T, program string) (content, digest string) {
 func serve(t *testing.T, files map[string]string) (s *Store, server *httptest.Server, downloads *atomic.Int32) {
 	downloads = new(atomic.Int32)
 	server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if content := files[r.URL.Path]; strings.HasSuffix(r.URL.Path, ".gz") {
+		if content := cmp.Or(files[r.URL.RequestURI()], files[r.URL.Path]); strings.HasSuffix(r.URL.Path, ".gz") {
 			downloads.Add(1)
 			_, _ = io.WriteString(w, content)
 		} else {
@@ -88,9 +89,11 @@ func TestEachMakersListIsRead(t *testing.T) {
 		"node": {"/list/index.json": `[{"version":"v90.1.0"}]`, "/list/v90.1.0/SHASUMS256.txt": "SUM  node-v90.1.0-linux-x64.tar.gz\n", "/list/v90.1.0/node-v90.1.0-linux-x64.tar.gz": ""},
 		"go": {"/list/go90.1.0.linux-amd64.tar.gz": "", "/list/": `[{"files":[{"filename":"go90.2rc1.linux-amd64.tar.gz","version":"go90.2rc1","sha256":"SUM"},
 			{"filename":"go90.1.0.linux-amd64.tar.gz","version":"go90.1.0","sha256":"SUM"}]}]`},
-		"python": {"/install_only.tar.gz": "", "/list": `{"cpython-90.1.0-linux-x86_64-gnu":{"url":"URL/install_only.tar.gz","sha256":"SUM"},
-			"cpython-90.2.0+freethreaded-linux-x86_64-gnu":{"url":"install_only","sha256":"SUM"},"cpython-90.3.0-linux-x86_64-gnu":{"url":"install_only","sha256":null}}`},
-		"ruby": {"/r.tar.gz": "", "/list": `[{"assets":[{"name":"ruby-90.2.0.macos.tar.gz","digest":"sha256:SUM"},
+		"python": {"/p.tar.gz": "", "/list": `{"version":"90.3.0a1+2","artifacts":[{"platform":"x86_64-unknown-linux-gnu","variant":"install_only","sha256":"SUM"}]}
+			{"version":"90.1.0+2","artifacts":[{"platform":"x86_64-unknown-linux-gnu","variant":"freethreaded+install_only","url":"other","sha256":"SUM"},
+			{"platform":"x86_64-unknown-linux-musl","variant":"install_only","url":"other","sha256":"SUM"},
+			{"platform":"x86_64-unknown-linux-gnu","variant":"install_only","url":"URL/p.tar.gz","sha256":"SUM"}]}`},
+		"ruby": {"/r.tar.gz": "", "/list": "[" + strings.Repeat("{},", 99) + "{}]", "/list?per_page=100&page=2": `[{"assets":[{"name":"ruby-90.2.0.macos.tar.gz","digest":"sha256:SUM"},
 			{"name":"ruby-90.1.0.x86_64_linux.tar.gz","digest":"sha256:SUM","browser_download_url":"URL/r.tar.gz"}]}]`},
 	} {
 		archive, digest := archiveOf(t, strings.Replace(name, "python", "python3", 1))

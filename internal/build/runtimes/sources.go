@@ -3,6 +3,7 @@ package runtimes
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,8 +26,8 @@ type catalog struct {
 var makers = map[string]catalog{
 	"node":   {"https://nodejs.org/dist", listNode},
 	"go":     {"https://go.dev/dl", listGo},
-	"python": {"https://raw.githubusercontent.com/astral-sh/uv/main/crates/uv-python/download-metadata.json", listPython},
-	"ruby":   {"https://api.github.com/repos/jdx/ruby/releases?per_page=100", listRuby},
+	"python": {"https://raw.githubusercontent.com/astral-sh/versions/main/v1/python-build-standalone.ndjson", listPython},
+	"ruby":   {"https://api.github.com/repos/jdx/ruby/releases", listRuby},
 }
 
 // open reads a URL, or else a file.
@@ -126,29 +127,52 @@ func listGo(ctx context.Context, downloads string) (offers []offer, _ error) {
 	return offers, err
 }
 
+// listPython reads a line for each release, the newest first. The list only grows, so it is not held whole.
 func listPython(ctx context.Context, index string) (offers []offer, _ error) {
-	builds, err := readJSON[map[string]struct{ URL, SHA256 string }](ctx, index)
-	for key, build := range builds {
-		number, isCPython := strings.CutPrefix(key, "cpython-")
-		if number, fits := strings.CutSuffix(number, "-linux-x86_64-gnu"); isCPython && fits && !strings.Contains(number, "+") && strings.Contains(build.URL, "install_only") {
-			offers = withOffer(offers, number, build.URL, build.SHA256)
+	body, err := open(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	for lines := json.NewDecoder(io.LimitReader(body, 16*maxListBytes)); ; {
+		var release struct {
+			Version   string
+			Artifacts []struct{ Platform, Variant, URL, SHA256 string }
+		}
+		if err := lines.Decode(&release); errors.Is(err, io.EOF) {
+			return offers, nil
+		} else if err != nil {
+			return offers, err
+		}
+		number, _, _ := strings.Cut(release.Version, "+")
+		for _, variant := range []string{"install_only_stripped", "install_only"} {
+			for _, a := range release.Artifacts {
+				if a.Platform == "x86_64-unknown-linux-gnu" && a.Variant == variant {
+					offers = withOffer(offers, number, a.URL, a.SHA256)
+				}
+			}
 		}
 	}
-	return offers, err
 }
+
+const releasesPerPage = 100
 
 func listRuby(ctx context.Context, index string) (offers []offer, _ error) {
 	type asset struct {
 		Name, Digest string
 		URL          string `json:"browser_download_url"`
 	}
-	releases, err := readJSON[[]struct{ Assets []asset }](ctx, index)
-	for _, release := range releases {
-		for _, a := range release.Assets {
-			if number, fits := strings.CutSuffix(strings.TrimPrefix(a.Name, "ruby-"), ".x86_64_linux.tar.gz"); fits {
-				offers = withOffer(offers, number, a.URL, strings.TrimPrefix(a.Digest, "sha256:"))
+	for page := 1; ; page++ {
+		releases, err := readJSON[[]struct{ Assets []asset }](ctx, fmt.Sprintf("%s?per_page=%d&page=%d", index, releasesPerPage, page))
+		for _, release := range releases {
+			for _, a := range release.Assets {
+				if number, fits := strings.CutSuffix(strings.TrimPrefix(a.Name, "ruby-"), ".x86_64_linux.tar.gz"); fits {
+					offers = withOffer(offers, number, a.URL, strings.TrimPrefix(a.Digest, "sha256:"))
+				}
 			}
 		}
+		if err != nil || len(releases) < releasesPerPage {
+			return offers, err
+		}
 	}
-	return offers, err
 }
