@@ -58,7 +58,7 @@ func TestBuilds(t *testing.T) {
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
 		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe, "whole": aSiteHasAllItsFiles, "modes": aBuildGetsItsProductionVariables,
-		"scripts": scriptsRunAsInAClone,
+		"scripts": scriptsRunAsInAClone, "git": aCheckoutIsWholeOrRefused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,4 +39,26 @@ func aBuildGetsItsProductionVariables(t *testing.T, c *harness.Cluster, name str
 	c.Deploy(name, dir, "--static", ".")
 	assert.Equal(t, "live shop", c.Get(c.Nodes[0], name, "/").Body)
 	assert.NotContains(t, c.Get(c.Nodes[0], name, "/live").Body, "VITE_API")
+}
+
+func aCheckoutIsWholeOrRefused(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{
+		"origin/theme/a.css": "style", "origin/site/index.html": "home", "origin/site/.gitattributes": "*.png filter=lfs\n",
+		"origin/site/a.png": "version https://git-lfs.github.com/spec/v1\noid sha256:" + strings.Repeat("0", 64) + "\nsize 1\n",
+	})
+	plainGit := []string{"GIT_ALLOW_PROTOCOL=file", "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1"}
+	shellIn(t, dir, "export "+strings.Join(plainGit, " ")+`; cd origin/theme; git init -q; git add .; git commit -qm a
+		cd ../site; git init -q; git submodule add -q ../theme; git add .; git commit -qm a; cd ../..; git clone -q origin/site; printf draft >site/index.html`)
+	deploy := func(env ...string) string {
+		cmd := c.Command("deploy", name, dir+"/site", "--ref", "HEAD")
+		if cmd.Env = slices.Concat(cmd.Env, plainGit, env); env != nil {
+			cmd.Args = append(cmd.Args, "--exclude", "*.png")
+		}
+		output, _ := cmd.CombinedOutput()
+		return string(output)
+	}
+	assert.Contains(t, deploy(), "a.png is only a pointer")
+	output := deploy("GIT_DIR="+dir+"/site/.git", "GIT_WORK_TREE="+dir+"/site") // as in a hook
+	assert.Equal(t, "style", c.Get(c.Nodes[0], name, "/theme/a.css").Body, output)
+	assert.Equal(t, "draft", shellIn(t, dir, "cat site/index.html"))
 }

@@ -103,7 +103,11 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 	} else if len(p.persist.named)+len(p.scratch.named) > 0 {
 		return errors.New("a static site has no program to write to a folder: leave out persist and scratch")
 	}
-	if code.Bundle, err = api.UploadFolder(ctx, v.Folder, slices.Concat(found.Exclude, p.config.Exclude), showProgress(), found.Plan.Writable...); err != nil {
+	exclude := slices.Concat(found.Exclude, p.config.Exclude)
+	if err := checkNoPointers(v.Folder, exclude); err != nil {
+		return err
+	}
+	if code.Bundle, err = api.UploadFolder(ctx, v.Folder, exclude, showProgress(), found.Plan.Writable...); err != nil {
 		return err
 	}
 	if len(found.Plan.Steps) == 0 && p.config.Build != "" {

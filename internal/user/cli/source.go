@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -36,7 +37,11 @@ func checkOut(ctx context.Context, source, ref string) (folder string, done func
 	}
 	done = func() { _ = os.RemoveAll(clone) }
 	fmt.Fprintln(os.Stderr, "Cloning the repository")
-	if err := cloneAt(ctx, source, ref, clone); err != nil {
+	origin := source
+	if !isURL {
+		origin = originOf(ctx, source)
+	}
+	if err := cloneAt(ctx, source, origin, ref, clone); err != nil {
 		done()
 		return "", nil, err
 	}
@@ -47,6 +52,17 @@ func checkOut(ctx context.Context, source, ref string) (folder string, done func
 		}
 	}
 	return filepath.Join(clone, within), done, nil
+}
+
+// originOf returns where a repository was cloned from, or else its own folder.
+func originOf(ctx context.Context, repository string) string {
+	origin, err := git(ctx, repository, "ls-remote", "--get-url")
+	if err != nil {
+		return repository
+	} else if !strings.Contains(origin, ":") && !filepath.IsAbs(origin) {
+		return filepath.Join(repository, origin)
+	}
+	return origin
 }
 
 // checkWithin keeps .. and a repository's links from naming the client's own files.
@@ -61,11 +77,11 @@ func checkWithin(clone, folder string) error {
 }
 
 // cloneAt keeps the line ends that were committed, whatever the client's git would make of them.
-func cloneAt(ctx context.Context, source, ref, into string) error {
+func cloneAt(ctx context.Context, source, origin, ref, into string) error {
 	if strings.HasPrefix(ref, "-") {
 		return fmt.Errorf("bad --ref %q: give a branch, a tag or a commit", ref)
 	}
-	if _, err := git(ctx, ".", "clone", "--quiet", "--no-checkout", "--filter=blob:none", "--config", "core.autocrlf=false", "--", source, into); err != nil {
+	if _, err := git(ctx, ".", "clone", "--quiet", "--no-checkout", "--origin=origin", "--filter=blob:none", "--config", "core.autocrlf=false", "--", source, into); err != nil {
 		return err
 	}
 	checkout := []string{"checkout", "--quiet", "--force"}
@@ -74,6 +90,9 @@ func cloneAt(ctx context.Context, source, ref, into string) error {
 	}
 	if _, err := git(ctx, into, checkout...); err != nil {
 		return fmt.Errorf("%w: --ref takes a branch, a tag or a commit", err)
+	}
+	if _, err := git(ctx, into, "remote", "set-url", "--", "origin", origin); err != nil { // from which a submodule's relative URL counts
+		return err
 	}
 	_, err := git(ctx, into, "submodule", "update", "--quiet", "--init", "--recursive")
 	return err
@@ -91,8 +110,13 @@ func commitOf(ctx context.Context, folder string) string {
 	return commit
 }
 
+// namesRepository matches what a hook's environment has, and would turn a checkout on the user's own files.
+var namesRepository = regexp.MustCompile(`^GIT_(DIR|WORK_TREE|INDEX_FILE|COMMON_DIR|OBJECT_DIRECTORY|PREFIX)=`)
+
 func git(ctx context.Context, dir string, args ...string) (string, error) {
-	printed, err := exec.CommandContext(ctx, "git", append([]string{"-C", dir, "-c", "core.fsmonitor=false"}, args...)...).Output()
+	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", dir, "-c", "core.fsmonitor=false"}, args...)...)
+	cmd.Env = slices.DeleteFunc(os.Environ(), namesRepository.MatchString)
+	printed, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("git %s: %s", args[0], strings.TrimSpace(string(exit.Stderr)))
 	}
