@@ -213,7 +213,7 @@ func (s *slot) install(staged string, log wal.Contents, forgotten int) error {
 			return err
 		}
 	}
-	added := !s.holds()
+	added := !s.holds() || intact && own.LastRecord == 0
 	if err := s.publish(staged, &log); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 	"tidewell/internal/store/statefile"
@@ -130,11 +131,8 @@ func (s *slot) clearLitter() error {
 }
 
 // create makes an empty replica, if this node has never had one.
-func (s *slot) create(voters []peer.ID) error {
-	s.mu.Lock()
-	known := s.onDisk || s.destroyed || s.removed
-	s.mu.Unlock()
-	if known {
+func (s *slot) create(voters []peer.ID, boots []uint64) error {
+	if s.hasHad() {
 		return s.syncName()
 	}
 	founding := core.Founding(voters)
@@ -152,6 +150,9 @@ func (s *slot) create(voters []peer.ID) error {
 		return fmt.Errorf("create replica: %w", err)
 	}
 	if len(voters) > 1 {
+		var mark marks.Value
+		copy(mark[:], boots)
+		s.host.putMark(foundersKey(s.id), mark)
 		s.host.checks.add(s.id) // another voter may have missed it
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/known"
+	"tidewell/internal/store/group/disk"
 )
 
 func TestAGroupIsUnbegunOnlyIfAllItsVotersSaySo(t *testing.T) {
@@ -31,16 +31,49 @@ func TestAGroupIsUnbegunOnlyIfAllItsVotersSaySo(t *testing.T) {
 
 func TestAVoterThatMissedTheCreationMakesAQuorumWithOneOther(t *testing.T) {
 	t.Parallel()
-	inCluster(t, 3, func(c *cluster) {
-		c.nodes[3].kill()
-		c.create(1, 2, 3)
-		c.write(1, 0, 1)
-		c.nodes[2].kill()
-		c.nodes[3].start()
-		time.Sleep(time.Minute)
-		g := c.open(1)
-		defer g.Close()
-		_, _, err := g.LeadWith(c.ctx(), record(1))
-		known.Bug(c.t, "absent-founder-cannot-vote", func(t known.T) { require.NoError(t, err) })
-	})
+	for _, rebooted := range []bool{false, true} {
+		inCluster(t, 3, func(c *cluster) {
+			c.meet()
+			if c.nodes[3].kill(); rebooted {
+				c.nodes[3].losePower(1)
+			}
+			c.create(1, 2, 3)
+			c.write(1, 0, 200)
+			c.nodes[2].kill()
+			c.nodes[3].start()
+			time.Sleep(time.Minute)
+			require.Equal(c.t, !rebooted, c.host(3).Holds(testGroup))
+			c.nodes[2].gone.Store(rebooted)
+			time.Sleep(time.Minute)
+			c.write(1, 200, 1)
+			c.write(3, 201, 1)
+		})
+	}
+}
+
+func TestAVoterWhoseDiskPredatesTheCreationDoesNotBeginEmpty(t *testing.T) {
+	t.Parallel()
+	for _, rebooted := range []bool{false, true} {
+		inCluster(t, 3, func(c *cluster) {
+			c.meet()
+			c.create(1, 2, 3)
+			c.nodes[1].kill()
+			c.write(2, 0, 1)
+			c.nodes[2].kill()
+			if c.nodes[3].kill(); rebooted {
+				c.nodes[3].losePower(1)
+			}
+			c.nodes[3].disk = disk.NewMemory()
+			c.nodes[1].start()
+			c.nodes[3].start()
+			time.Sleep(time.Minute)
+			require.False(c.t, c.host(3).Holds(testGroup))
+		})
+	}
+}
+
+// meet has the nodes share another group, as they do the directory's.
+func (c *cluster) meet() {
+	require.NoError(c.t, c.host(1).Create(c.ctx(), "shard", []peer.ID{1, 2, 3}))
+	time.Sleep(time.Minute)
 }

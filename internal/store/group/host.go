@@ -27,6 +27,7 @@ type Host struct {
 	surveys surveys
 	checks  checks
 	life    uint64 // see wire.Message.Life
+	boot    uint64
 
 	ctx    context.Context // ends on Close
 	cancel context.CancelFunc
@@ -58,6 +59,7 @@ func NewHost(opts Options) (*Host, error) {
 	}
 	opts.Seed = cmp.Or(opts.Seed, rand.Uint64())
 	h := &Host{opts: opts, slots: map[ID]*slot{}, life: opts.Seed ^ uint64(opts.Scheduler.Now().UnixNano())}
+	h.boot = h.ownBoot()
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.copyTurns, h.diffTurns = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
 	h.crampedTurn = make(chan struct{}, 1)
@@ -126,7 +128,7 @@ func (h *Host) Create(ctx context.Context, id ID, voters []peer.ID) error {
 	members := wal.Members{Voters: slices.Sorted(slices.Values(voters))}
 	err := errors.Join(wire.CheckGroup(string(id)), members.Validate())
 	if err == nil {
-		create := wire.Message{Kind: wire.Create, Group: string(id), Status: &wire.Status{Members: members}}
+		create := wire.Message{Kind: wire.Create, Group: string(id), Status: &wire.Status{Members: members}, Boots: h.bootsOf(voters...)}
 		err = h.insist(ctx, create, members, wire.Held)
 	}
 	if err != nil {

@@ -16,6 +16,9 @@ func (h *Host) Receive(from peer.ID, payload []byte) {
 	if m.Life != 0 {
 		h.checks.noteLife(from, m.Life)
 	}
+	if m.Boot != 0 {
+		h.noteBoot(from, m.Boot)
+	}
 	h.dispatch(from, m)
 }
 
@@ -23,8 +26,8 @@ func (h *Host) dispatch(from peer.ID, m *wire.Message) {
 	if h.ctx.Err() != nil {
 		return
 	}
-	s := h.find(ID(m.Group))
-	if s == nil && (m.Kind == wire.Create || m.Kind == wire.Destroy || m.Kind == wire.Offer) && wire.CheckGroup(m.Group) == nil {
+	s, creates := h.find(ID(m.Group)), m.Kind == wire.Create || h.missedCreate(from, m)
+	if s == nil && (creates || m.Kind == wire.Destroy || m.Kind == wire.Offer) && wire.CheckGroup(m.Group) == nil {
 		s = h.ensure(ID(m.Group))
 	}
 	switch {
@@ -35,10 +38,10 @@ func (h *Host) dispatch(from peer.ID, m *wire.Message) {
 		h.surveys.hear(from, m)
 	case s == nil:
 		h.send(from, &wire.Message{Kind: wire.Report, Group: m.Group, Round: surveyRound(m), Status: &wire.Status{}})
+	case creates:
+		s.answerAfter(from, m, func() error { return s.create(m.Status.Members.Voters, m.Boots) })
 	case m.Kind == wire.Ask:
 		s.answerAsk(from, m)
-	case m.Kind == wire.Create:
-		s.answerAfter(from, m, func() error { return s.create(m.Status.Members.Voters) })
 	case m.Kind == wire.Destroy:
 		s.answerAfter(from, m, func() error { return s.destroy(m.Status) })
 	case m.Kind == wire.Offer:
@@ -60,7 +63,10 @@ func (h *Host) send(to peer.ID, m *wire.Message) {
 	}
 	if m.Kind == wire.Ask || m.Kind == wire.Report {
 		signed := *m
-		signed.Life, m = h.life, &signed
+		signed.Life, signed.Boot, m = h.life, h.boot, &signed
+		if m.Kind == wire.Ask {
+			m.Boots = h.foundersBoots(ID(m.Group))
+		}
 	}
 	payload, err := m.Encode()
 	if err != nil {

@@ -81,6 +81,12 @@ func (s *slot) holds() bool {
 	return s.onDisk
 }
 
+func (s *slot) hasHad() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.onDisk || s.destroyed || s.removed
+}
+
 // setOnDisk needs s.mu.
 func (s *slot) setOnDisk(is bool) {
 	if is && !s.onDisk {

@@ -59,6 +59,10 @@ type Message struct {
 
 	// Life, in an Ask or a Report, changes each time that the sender's node starts.
 	Life uint64 `cbor:"12,keyasint,omitempty"`
+	// Boot goes with Life, and changes only when the sender's marks begin anew.
+	Boot uint64 `cbor:"14,keyasint,omitempty"`
+	// Boots, in a Create or an Ask, are those that the first voters had named before the group was made.
+	Boots []uint64 `cbor:"15,keyasint,omitempty"`
 
 	Status *Status         `cbor:"10,keyasint,omitempty"`
 	Raft   *raftpb.Message `cbor:"-"`
