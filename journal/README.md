@@ -170,7 +170,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [absent-founder-cannot-vote](bugs/open/absent-founder-cannot-vote.md) | A | An app that was made while a node was down does not survive one more fault. | open |
 | [damaged-point-stops-copies](bugs/open/damaged-point-stops-copies.md) | A | A bad block in an old point keeps a last replica from being copied or recovered. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
@@ -243,6 +242,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [files-change-in-sleep](bugs/fixed/files-change-in-sleep.md) | A13 | After a sleep, stores into a mapping went to another file, and a nameless file of `/data` had become memory. | fixed |
 | [backup-does-not-restore](bugs/fixed/backup-does-not-restore.md) | A14 | A backup that was "saved" did not restore | fixed |
 | [backup-follows-app-settings](bugs/fixed/backup-follows-app-settings.md) | A14 | A backup that was "saved" restored other characters, other generated values or an unfilled view | fixed |
+| [absent-founder-cannot-vote](bugs/fixed/absent-founder-cannot-vote.md) | A | An app that was made while a node was down did not survive one more fault. | fixed |
 | [any-exit-gave-redis-file-up](bugs/fixed/any-exit-gave-redis-file-up.md) | A | `deploy --redis volatile` threw away a file that loads | fixed |
 | [app-founded-again](bugs/fixed/app-founded-again.md) | A | An app that had no quorum could be founded again, empty, under its own ID. | fixed |
 | [app-without-history-not-archived](bugs/fixed/app-without-history-not-archived.md) | A | An app with `--history none` was not archived. | fixed |
