@@ -67,6 +67,8 @@ type Spec struct {
 	HasCacheVolume func() bool
 	// RecordCache commits whether the file on the cache's volume is current, and so whether a boot may load it.
 	RecordCache func(durable bool) error
+	// RecordStart must return nil before an untried release boots. It follows Spend, and may be nil.
+	RecordStart func(version int) error
 	// Spend must return nil before a part runs, from its image or from a boot.
 	Spend func(context.Context, app.Part) error
 	// CloseIdle closes the connections from Dial that are kept for later requests, each once it is idle. It may be nil.

@@ -255,6 +255,11 @@ func (s *start) bootOnce(ctx context.Context) (*process, error) {
 	s.forgetImage()
 	switch s.name {
 	case app.Web:
+		if release.Untried && in.spec.RecordStart != nil {
+			if err := in.spec.RecordStart(release.Version); err != nil {
+				return nil, err
+			}
+		}
 		if err := in.settleRestore(ctx); err != nil {
 			return nil, err
 		}

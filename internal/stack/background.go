@@ -27,6 +27,16 @@ func (m *Manager) Background(id app.ID) (b app.Background) {
 	return b
 }
 
+// OwesWorkersABoot reports whether an epoch here has followed a crash, and nothing in it has asked for the app, as a tunnel does not.
+func (m *Manager) OwesWorkersABoot(id app.ID) bool {
+	s := m.session(id)
+	if s == nil || !s.Before.MayHaveUnseenJobs() {
+		return false
+	}
+	instance := s.Running()
+	return instance == nil || instance.Part(app.Web).Asked.IsZero()
+}
+
 // Report puts a scheduled call's result in the app's log and status.
 func (p *Pass) Report(call app.Call) {
 	p.instance.Logf("scheduled call %s", call)

@@ -17,7 +17,7 @@ A deploy needs nothing new: it boots its release, whose sleep leaves an image.
 | Images that no replica can run, with all replicas up | A new kernel | The owner |
 
 A sealed `--no-start` needs no flag: its seal has no failure, and none of the current release. But an app that was never started was booted if its home crashed during a tunnel or a command,
-so on a half-imported database. The release now says `Untried`, and such an app is left alone until a seal shows that it has run. The gap is a `--no-start` over a version that has run, or one stored below level 5.
+so on a half-imported database. The release now says `Untried`, and such an app is left alone until a seal shows that it has run. A `--no-start` over a version that has run needed [a flag after all](../bugs/fixed/no-start-booted-after-crash.md).
 
 ## Options
 
@@ -26,4 +26,4 @@ so on a half-imported database. The release now says `Untried`, and such an app 
 - **Again and again** was too. An app that fails its boot ahead is left until something else changes its log, or the node restarts.
 
 Each boot first makes way for wakes, none begins while memory is short, and a node runs one at a time for each 16 cores, plus one.
-`TestAStackThatWouldBootIsBootedAhead` has four cases that boot, and five that must not. The time to work through a dead node's stacks was not measured.
+`TestAStackThatWouldBootIsBootedAhead` has four cases that boot, and six that must not. The time to work through a dead node's stacks was not measured.

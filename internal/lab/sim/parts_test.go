@@ -210,6 +210,11 @@ func (i *instance) Ensure(ctx context.Context, name app.Part) error {
 		if err := i.spec.Spend(i.ctx, name); err != nil {
 			return err
 		}
+		if name == app.Web {
+			if err := i.spec.RecordStart(i.spec.Release.Version); err != nil {
+				return err
+			}
+		}
 		return p.start(name)
 	})
 }

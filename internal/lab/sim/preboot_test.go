@@ -47,7 +47,12 @@ func TestAStackThatWouldBootIsBootedAhead(t *testing.T) {
 		"a replica that is away may have it": {func(l *lifeCycleRun) { newKernel(l); sim.Kill(l.Node(3)) }, 0, host.FromBoot},
 		"the reboot is yet to come":          {reboot, 0, host.FromBoot},
 		"it was deployed not to start":       {func(l *lifeCycleRun) { l.deployVia(1) }, 0, host.FromBoot},
-		"it sleeps":                          {func(*lifeCycleRun) {}, 0, host.FromImage},
+		"and its home crashed in an import": {func(l *lifeCycleRun) {
+			l.deployVia(1)
+			l.whileAwakeOn(1, func() { sim.Kill(l.Node(1)) })
+			l.Heal()
+		}, 0, host.FromBoot},
+		"it sleeps": {func(*lifeCycleRun) {}, 0, host.FromImage},
 	} {
 		t.Run(name, func(t *testing.T) {
 			asleepOnNode1(t, func(l *lifeCycleRun) {

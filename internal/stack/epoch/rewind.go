@@ -100,8 +100,12 @@ func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewin
 }
 
 func (r Rewind) record(used []app.Part, now time.Time) ledger.Record {
+	seal := ledger.Seal{Used: used}
+	if len(r.Release.Workers) > 0 { // the node that would boot them may die first
+		seal.WakeUnix = now.Unix()
+	}
 	return ledger.Record{
-		Kind: ledger.KindSeal, Seal: ledger.Seal{Used: used}, Release: r.Release,
+		Kind: ledger.KindSeal, Seal: seal, Release: r.Release,
 		Rewind: ledger.Rewind{To: r.To, UnixMS: now.UnixMilli()},
 	}
 }

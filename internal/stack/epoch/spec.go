@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/format"
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
@@ -27,7 +28,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
 		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post,
 		DurableCache: e.Before.DurableCache, HasCacheVolume: e.hasCacheVolume, RecordCache: e.recordCache,
-		MayRunOnOldest: e.mayRunOnOldest,
+		MayRunOnOldest: e.mayRunOnOldest, RecordStart: e.recordStart,
 		Gate: func(ctx context.Context) error {
 			e.calledOut.Store(true)
 			if err := e.AwaitClaim(ctx); err != nil {
@@ -74,6 +75,13 @@ func (e *Epoch) spend(ctx context.Context, part app.Part) error {
 	}
 	failpoint.Hit("wake.spent." + string(part))
 	return nil
+}
+
+func (e *Epoch) recordStart(version int) error {
+	if !e.State().Unstarted {
+		return nil
+	}
+	return e.tenure.Commit(ledger.Record{Kind: ledger.KindResume, Part: app.Web, Starts: version})
 }
 
 func (e *Epoch) hasFiles(ctx context.Context) (bool, error) {

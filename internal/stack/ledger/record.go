@@ -61,6 +61,8 @@ type Record struct {
 	DueUnix  int64       `cbor:"4,keyasint,omitzero"` // the due time that a fire claims
 
 	DurableCache bool `cbor:"51,keyasint,omitzero" level:"5"` // what a KindCache sets
+	// Starts, in a resume, is the version of an unstarted release that is about to boot.
+	Starts int `cbor:"130,keyasint,omitzero" level:"6"`
 	// Watch is filled in by Append. A KindWatch has nothing else.
 	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
 	// Domains is what a KindDomains sets.

@@ -49,9 +49,11 @@ type State struct {
 	// WakeUnix is the last seal's. It outlasts an activation, whose owner may die.
 	WakeUnix int64 `cbor:"20,keyasint,omitempty"`
 
-	Releases  []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
-	FiredUnix []int64       `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
-	Watch     Watch         `cbor:"54,keyasint,omitzero" level:"5"`
+	Releases []app.Release `cbor:"11,keyasint,omitempty"` // oldest first
+	// Unstarted says that the current release was recorded untried, and that nothing has asked for it since.
+	Unstarted bool    `cbor:"130,keyasint,omitempty" level:"6"`
+	FiredUnix []int64 `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
+	Watch     Watch   `cbor:"54,keyasint,omitzero" level:"5"`
 
 	History History `cbor:"70,keyasint,omitzero" level:"5"`
 	Origin  Origin  `cbor:"80,keyasint,omitzero" level:"5"`
@@ -121,7 +123,8 @@ func (s State) CacheMustChange() bool {
 // MayHaveUnseenJobs reports whether the cache may hold jobs for which no seal has named a wake.
 func (s State) MayHaveUnseenJobs() bool {
 	release, _ := s.Release()
-	return s.Open && s.DurableCache && len(release.Workers) > 0
+	isDurable := s.DurableCache || s.Level >= format.Five && release.WantsDurableCache() && !release.Untried // or is about to be, as in a fork
+	return s.Open && isDurable && !s.Unstarted && len(release.Workers) > 0
 }
 
 // Holds reports whether the owner of epoch may still write and answer.
@@ -170,7 +173,9 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	}
 	if r.Releases() {
 		s.keepReleases(append(s.AllReleases(), r.Release))
-		s.Failure = ""
+		s.Failure, s.Unstarted = "", r.Release.Untried && !r.Rewinds() && s.Level >= format.Six
+	} else if current, _ := s.Release(); r.Starts == current.Version {
+		s.Unstarted = false
 	}
 	if r.Origin.Parent != "" {
 		s.beginAsFork(index, r.Origin)

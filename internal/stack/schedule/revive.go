@@ -38,8 +38,10 @@ func (s *Scheduler) Revive(ctx context.Context, isUp func(peer.ID) bool) {
 
 func (s *Scheduler) isStranded(id app.ID, isUp func(peer.ID) bool) bool {
 	state, err := s.stacks.Peek(id)
-	if err != nil || !state.MayHaveUnseenJobs() || s.stacks.Active(id) {
+	if err != nil || !state.MayHaveUnseenJobs() {
 		return false
+	} else if s.stacks.Active(id) {
+		return s.stacks.OwesWorkersABoot(id)
 	}
 	return state.Owner == s.stacks.Peers.Self() || !isUp(state.Owner) || !slices.Contains(s.stacks.Replicas(id), state.Owner)
 }
