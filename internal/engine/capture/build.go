@@ -2,6 +2,7 @@ package capture
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +31,7 @@ type descriptorPlan interface {
 	ExternalFD(i int) int
 	Limit() int
 	ObjectFD(object int) int
+	LockerFD(path string, writable bool) int
 	Shared() []fdstate.Call
 	Process(pid int) []fdstate.Call
 	Finish() []fdstate.Call
@@ -52,8 +54,9 @@ type program struct {
 	pathsOpen  latch // the node opens it when BeforeOpen has passed latePaths
 	ready      latch // every process waits to be resumed, and the builder is done
 	gates      map[int]latch
-	parked     map[int]latch // by pid: every thread waits for the usher
-	spaces     map[int]int   // pid to the pager's index
+	parked     map[int]latch       // by pid: every thread waits for the usher
+	spaces     map[int]int         // pid to the pager's index
+	early      map[int]earlyThread // by id
 
 	exit stub.Label
 
@@ -79,7 +82,7 @@ type programInput struct {
 }
 
 func newProgram(in programInput) *program {
-	b := &program{programInput: in, gates: map[int]latch{}, parked: map[int]latch{}, spaces: map[int]int{}}
+	b := &program{programInput: in, gates: map[int]latch{}, parked: map[int]latch{}, spaces: map[int]int{}, early: map[int]earlyThread{}}
 	t := &b.Table
 	const usualStepsPerProcess = 400
 	t.Grow(usualStepsPerProcess * in.family.live)
@@ -181,7 +184,11 @@ func (b *program) prepareBuilder() {
 		if file.Writable {
 			flags = unix.O_RDWR | unix.O_NONBLOCK
 		}
-		b.move(b.open(file.Path, flags), b.filesFD+i)
+		if locker := b.descriptors.LockerFD(file.Path, file.Writable); locker != 0 {
+			b.Call(unix.SYS_DUP2, locker, b.filesFD+i)
+		} else {
+			b.move(b.open(file.Path, flags), b.filesFD+i)
+		}
 		b.earlyPaths = append(b.earlyPaths, file.Path)
 		if !locked[file.Path] {
 			b.addCalls(b.tree.Descriptors.LockMapped(file.Path, b.filesFD+i))
@@ -225,9 +232,13 @@ func (b *program) addMember(m *member, mapped areas) {
 		t.Call(unix.SYS_SETPGID)
 	}
 	starts := make([]stub.Label, len(m.children))
-	for i, child := range m.children {
+	for i := range starts {
 		starts[i] = t.NewLabel()
+	}
+	byThreads := b.forkByThreads(m, starts)
+	for i, child := range m.children {
 		switch {
+		case slices.Contains(byThreads, child.pid):
 		case child.saved == nil:
 			t.Fork(0, 0, child.pid, starts[i])
 		case m == b.family.builder:

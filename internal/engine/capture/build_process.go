@@ -50,8 +50,7 @@ func (b *program) addProcess(p *process) {
 
 	starts := make([]stub.Label, len(p.Threads))
 	for i := 1; i < len(p.Threads); i++ {
-		starts[i] = t.NewLabel()
-		t.Fork(threadFlags, 0, p.Threads[i].TID, starts[i])
+		starts[i] = b.startThread(p.Threads[i].TID)
 	}
 	settled := newLatch(t, len(p.Threads))
 	for i, th := range p.Threads {

@@ -81,6 +81,7 @@ type noDescriptors struct{}
 func (noDescriptors) External() []int            { return nil }
 func (noDescriptors) ExternalFD(int) int         { return 0 }
 func (noDescriptors) Limit() int                 { return inheritedFDs }
+func (noDescriptors) LockerFD(string, bool) int  { return 0 }
 func (noDescriptors) ObjectFD(int) int           { return 0 }
 func (noDescriptors) Shared() []fdstate.Call     { return nil }
 func (noDescriptors) Process(int) []fdstate.Call { return nil }

@@ -157,7 +157,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	}
 	objects := fdstate.Tree{
 		InitPID: s.init.PID(), UID: s.uid, Mounts: s.mounts, Paged: s.shared, Mapped: s.reopened, DigestLarge: s.keeping.digestOfSystemFile(ctx),
-		PeerPID: s.init.PeerPID, HasLostName: opts.HasLostName, Earlier: earlier.Descriptors,
+		PeerPID: s.init.PeerPID, Recvmsg: s.init.Recvmsg, HasLostName: opts.HasLostName, Earlier: earlier.Descriptors,
 	}
 	spaces := make([]pager.Space, len(s.live))
 	for i, p := range s.live {
@@ -186,13 +186,26 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
+	if err := s.checkDescriptorRoom(); err != nil {
+		return nil, err
+	}
 	s.stampClocks(earlier)
 	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.PollsSlept = collections, s.pollsSlept()
+	s.tree.Descriptors.ParentThreads = s.parentThreads()
 	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })
 	}
 	return plan, nil
+}
+
+// checkDescriptorRoom makes sure that those of a rebuild fit above the program's own.
+func (s *saver) checkDescriptorRoom() error {
+	var limit unix.Rlimit
+	if err := unix.Prlimit(s.init.PID(), unix.RLIMIT_NOFILE, nil, &limit); err != nil {
+		return fmt.Errorf("read the stub's limits: %w", err)
+	}
+	return s.tree.Descriptors.CheckRoom(inheritedFDs+len(s.tree.Files)+len(s.shared), limit.Cur)
 }
 
 // readTree records all that /proc shows.

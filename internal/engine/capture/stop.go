@@ -32,10 +32,11 @@ const starvedPatience = 5 * time.Second
 
 // tracedProcess is a stopped process or a zombie. Its ids are the node's.
 type tracedProcess struct {
-	pid     int
-	innerID int // in its own namespace
-	parent  *tracedProcess
-	threads []*tracee // the leader first; none for a zombie
+	parentThread *tracee
+	pid          int
+	innerID      int // in its own namespace
+	parent       *tracedProcess
+	threads      []*tracee // the leader first; none for a zombie
 }
 
 func (p *tracedProcess) isZombie() bool { return len(p.threads) == 0 }
@@ -116,7 +117,7 @@ func (s *stopper) stopChildren(ctx context.Context, parent *tracedProcess) (chil
 			}
 			// The stub is about to reap its own zombies.
 			if p != nil && (!p.isZombie() || parent.innerID != initPID) {
-				p.parent = parent
+				p.parent, p.parentThread = parent, t
 				children = append(children, p)
 			}
 		}

@@ -31,6 +31,8 @@ type Tree struct {
 	HasLostName func(path string, open *unix.Stat_t) bool
 	// PeerPID returns the pid that SO_PEERCRED gives inside the sandbox.
 	PeerPID func(socket int) (int, error)
+	// Recvmsg receives inside the sandbox.
+	Recvmsg func(socket int, data, control []byte, flags int) (int, int, int, unix.Sockaddr, error)
 	// Earlier is the state that the tree was rebuilt from, or nil.
 	Earlier *State
 }
@@ -95,6 +97,7 @@ type capturer struct {
 	objects   map[fileID]int
 	tempPaths map[fileID]string
 	onVolumes []volumeFile
+	searched  map[fileID]bool // for SQLite's code
 }
 
 // Capture records the kernel state of a frozen tree and leaves it as it was.
@@ -105,7 +108,7 @@ func Capture(tree Tree, external Claimer) (*State, error) {
 		state:   State{Version: stateVersion, SavedNanos: time.Now().UnixNano(), Linkable: map[int]linkable{}, Modes: map[int]int{}, LastInodes: map[string]uint64{}},
 		budget:  maxContentBytes,
 		byInode: map[uint64][]int{}, externals: map[string]int{},
-		pipes: map[fileID]int{}, objects: map[fileID]int{}, tempPaths: map[fileID]string{},
+		pipes: map[fileID]int{}, objects: map[fileID]int{}, tempPaths: map[fileID]string{}, searched: map[fileID]bool{},
 	}
 	if len(tree.Procs) == 0 {
 		return &c.state, nil
@@ -223,7 +226,7 @@ func (c *capturer) eachOfKind(k kind, fn func(index int, h held, d *description)
 // readiness returns what poll says of a descriptor. Asking takes nothing from it, not even a pending error.
 func readiness(fd int) (int16, error) {
 	for {
-		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | unix.POLLPRI}}
 		if _, err := unix.Poll(ready, 0); !errors.Is(err, unix.EINTR) {
 			return ready[0].Revents, os.NewSyscallError("poll", err)
 		}

@@ -1,6 +1,7 @@
 package fdstate
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +15,11 @@ import (
 
 // A program may know an open file by its device and inode numbers. SQLite keeps the locks of a process's connections
 // in a table by them: if either changed, two could write at once. Nothing in a file tells whether it is known so.
+
+const (
+	sqliteMagic    = "SQLite format 3"
+	leastPageBytes = 512
+)
 
 // pinDevices records the device of every file that is open on a volume.
 func (c *capturer) pinDevices() error {
@@ -45,7 +51,7 @@ func (s *State) CheckDevices(initPID int) error {
 // looksLikeDatabase picks out SQLite's files in /tmp, where no file keeps its numbers and most do not need to.
 // An empty or encrypted database has no header, but may have a telling name or lock.
 func looksLikeDatabase(h held, path string) bool {
-	const magic, firstLockByte = "SQLite format 3\x00", 1 << 30
+	const magic, firstLockByte = sqliteMagic + "\x00", 1 << 30
 	locks, _ := parseLocks(h.info) // they have been parsed before
 	if slices.Contains([]string{".db", ".sqlite", ".sqlite3"}, filepath.Ext(path)) ||
 		slices.ContainsFunc(locks, func(l lock) bool { return l.Start >= firstLockByte && l.Start <= firstLockByte+2 }) {
@@ -59,4 +65,39 @@ func looksLikeDatabase(h held, path string) bool {
 	head := make([]byte, len(magic))
 	_, err = io.ReadFull(file, head)
 	return err == nil && string(head) == magic
+}
+
+// mayBeHeadlessDatabase reports whether a file has whole pages, is open as SQLite opens one, and belongs to a process that has SQLite's code.
+func (c *capturer) mayBeHeadlessDatabase(h held, d *description, sizeBytes int64) bool {
+	if d.Flags&unix.O_NOFOLLOW == 0 || d.Flags&(unix.O_WRONLY|unix.O_APPEND) != 0 || sizeBytes%leastPageBytes != 0 {
+		return false
+	}
+	p := c.tree.Procs[slices.IndexFunc(c.tree.Procs, func(p Process) bool { return p.PID == h.pid })]
+	fuse := proc.FUSEDevices(c.mounts)
+	return slices.ContainsFunc(slices.Concat(p.Named, p.Maps), func(m Mapping) bool {
+		id := fileID{m.Dev, m.Inode}
+		if c.searched[id] || fuse[m.Dev] {
+			return false
+		}
+		c.searched[id] = true
+		return isCodeWith(proc.MappedFile(p.PID, m.Start, m.End), []byte(sqliteMagic))
+	})
+}
+
+// isCodeWith reports whether a file is a program or library that has the text.
+func isCodeWith(path string, text []byte) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOATIME, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	chunk := make([]byte, 256<<10)
+	for at := int64(0); ; at += int64(len(chunk) - len(text)) {
+		n, err := file.ReadAt(chunk, at)
+		if at == 0 && !bytes.HasPrefix(chunk, []byte("\x7fELF")) {
+			return false
+		} else if found := bytes.Contains(chunk[:n], text); found || err != nil {
+			return found
+		}
+	}
 }

@@ -38,7 +38,6 @@ func (s *State) CheckEarlierRelease(volume Volume) error {
 // mayBeDatabase goes by size: SQLite's files, empty and encrypted ones too, hold whole pages.
 // It also takes a single byte for an empty file, and opens none through a symbolic link.
 func (v Volume) mayBeDatabase(d *description) bool {
-	const leastPageBytes = 512
 	size, err := v.SizeOf(strings.TrimPrefix(string(d.Path), v.Dir+"/"))
 	return err != nil || size%leastPageBytes == 0 || size == 1 && d.Flags&(unix.O_RDWR|unix.O_NOFOLLOW) != 0
 }

@@ -33,6 +33,8 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 	} else if mount != nil && mount.FSType == "proc" && isOfReapedProcess(h, strings.TrimSuffix(path, proc.DeletedSuffix)) {
 		d.markAsReaped(filepath.Base(strings.TrimSuffix(path, proc.DeletedSuffix)))
 		return nil
+	} else if mount != nil && mount.FSType == "proc" && c.hasOutlivedProcess(h, path) {
+		return d.describeOutliver(strings.TrimSuffix(path, proc.DeletedSuffix))
 	} else if proc.IsFUSE(mount) {
 		return c.describeVolumeFile(h, path, proc.Device(mount), d)
 	}
@@ -70,7 +72,7 @@ func (c *capturer) describeFile(h held, path string, d *description) (err error)
 		return c.describePipe(h, path, d)
 	case format == unix.S_IFREG && strings.HasPrefix(mount.Options, "ro") && st.Blocks > 0:
 		return d.stamp(h.path(), &st, c.tree.DigestLarge)
-	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && looksLikeDatabase(h, path):
+	case format == unix.S_IFREG && c.isTempDevice(st.Dev) && (looksLikeDatabase(h, path) || c.mayBeHeadlessDatabase(h, d, st.Size)):
 		return unsupported("the SQLite database %s, which is open outside a volume", path)
 	}
 	return err

@@ -17,7 +17,7 @@ func (c *capturer) saveMappedLocks() (err error) {
 	for _, t := range c.state.Tables {
 		for _, fd := range t.FDs {
 			info := c.holders[fd.Description].info
-			if mount := c.mounts[info.Int("mnt_id")]; mount != nil && slices.ContainsFunc(fd.Locks, func(l lock) bool { return l.Class != lockPOSIX }) {
+			if mount := c.mounts[info.Int("mnt_id")]; mount != nil && fd.hasLockOfDescription() {
 				seen[fileID{proc.Device(mount), info.Number("ino", 10)}] = true
 			}
 		}
@@ -82,4 +82,35 @@ func (s *State) LockMapped(path string, fd int) []Call {
 		}
 	}
 	return calls
+}
+
+// findLockers stages, by path, each description that owns a lock and is the only one open of its file. The file's
+// mappings are taken to come from it, and so to hold the lock too. The kernel does not tell.
+func (p *Plan) findLockers() {
+	opened := map[string]int{}
+	for _, d := range p.state.Descriptions {
+		opened[string(d.Path)]++
+	}
+	p.lockers = map[string]int{}
+	for _, t := range p.state.Tables {
+		for _, fd := range t.FDs {
+			if d := &p.state.Descriptions[fd.Description]; fd.hasLockOfDescription() && d.Kind == kindPath && !namesProcess(d) && opened[string(d.Path)] == 1 {
+				p.lockers[string(d.Path)], p.mustStage[fd.Description] = fd.Description, true
+			}
+		}
+	}
+}
+
+func (fd descriptor) hasLockOfDescription() bool {
+	return slices.ContainsFunc(fd.Locks, func(l lock) bool { return l.Class != lockPOSIX })
+}
+
+// LockerFD returns the descriptor from which a file must be mapped, or 0 if any will do. It is open from Shared until Process.
+func (p *Plan) LockerFD(path string, writable bool) int {
+	if i, ok := p.lockers[path]; ok {
+		if access := p.state.Descriptions[i].Flags & unix.O_ACCMODE; access == unix.O_RDWR || access == unix.O_RDONLY && !writable {
+			return p.slots[i]
+		}
+	}
+	return 0
 }

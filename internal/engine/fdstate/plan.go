@@ -42,6 +42,7 @@ type Plan struct {
 
 	uncounted      time.Duration
 	shared, finish script
+	lockers        map[string]int // see findLockers
 
 	// By description:
 	holders   [][]int // tables
@@ -93,7 +94,9 @@ func newPlan(state *State, scratch [2]int, base int, usedInodes map[string]uint6
 		watches: make([][]placedWatch, tables), displaced: make([][]placedWatch, tables),
 	}
 	p.placeWatches()
+	p.findLockers()
 	p.makeTemp(usedInodes)
+	p.linkTemp(false)
 	p.openObjects()
 	p.openPipes()
 	p.openUnixSockets()
@@ -249,4 +252,18 @@ func (p *Plan) placeDescriptors(s *script, fds []descriptor) map[int]int {
 		}
 	}
 	return numbers
+}
+
+// CheckRoom refuses a state whose plan, with so many more descriptors, would not fit under the limit.
+func (s *State) CheckRoom(more int, limit uint64) error {
+	highest, err := s.validate()
+	if err != nil {
+		return unsupported("descriptors that no wake would take (%v)", err)
+	}
+	const mostStagedForOne = 3                                                                                // both ends, and a listener or a second reader
+	if uint64(highest+1+len(s.Externals)+len(s.Objects)+mostStagedForOne*len(s.Descriptions)+more) > limit && // spares most saves the plan
+		uint64(newPlan(s, [2]int{0, 1}, highest+1, map[string]uint64{}).Limit()+more) > limit {
+		return unsupported("descriptor %d, which is too near the limit of %d", highest, limit)
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"tidewell/internal/engine/capture/capturetest"
 	"tidewell/internal/engine/fdstate"
+	"tidewell/internal/known"
 	"tidewell/internal/store/volume"
 )
 
@@ -71,12 +72,17 @@ func startIn(t *testing.T, name string, volumeForTmp bool) *capturetest.Part {
 
 func finish(t *testing.T, p *capturetest.Part) { require.Equal(t, "passed", p.Ask("")) }
 
+// find returns the scenarios with a prefix, as matches of their names and docstrings.
+func find(t *testing.T, prefix string) [][]string {
+	found := regexp.MustCompile(`(?m)^def (`+prefix+`\w+)\(\) -> None:\n(?:    """(.*)""")?`).FindAllStringSubmatch(scenarios, -1)
+	require.NotEmpty(t, found)
+	return found
+}
+
 // each runs fn for the scenarios with a prefix, with the docstring of each.
 func each(t *testing.T, prefix string, fn func(t *testing.T, p *capturetest.Part, doc string)) {
 	t.Parallel()
-	found := regexp.MustCompile(`(?m)^def (`+prefix+`\w+)\(\) -> None:\n(?:    """(.*)""")?`).FindAllStringSubmatch(scenarios, -1)
-	require.NotEmpty(t, found)
-	for _, match := range found {
+	for _, match := range find(t, prefix) {
 		t.Run(strings.TrimPrefix(match[1], prefix), func(t *testing.T) {
 			t.Parallel()
 			p := start(t, match[1])
@@ -98,6 +104,23 @@ func TestStateSurvivesSleeps(t *testing.T) {
 			p.Cycle()
 		}
 	})
+}
+
+// A look at an empty message hides it from the next look, so these are not saved twice.
+func TestEmptyMessagesSurviveSleeps(t *testing.T) {
+	each(t, "asleep_", func(_ *testing.T, p *capturetest.Part, _ string) {
+		p.Cycle()
+		p.Cycle()
+	})
+}
+
+func TestStateThatAWakeStillChanges(t *testing.T) {
+	t.Run("awake", func(t *testing.T) { each(t, "known_", func(*testing.T, *capturetest.Part, string) {}) })
+	for _, match := range find(t, "known_") {
+		p := start(t, match[1])
+		p.Cycle()
+		known.Bug(t, match[2], func(t known.T) { require.Equal(t, "passed", p.Ask(""), match[1]) })
+	}
 }
 
 func TestWhatSurvivesInTmpSurvivesOnAVolume(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -38,7 +39,8 @@ func (c *capturer) describeSocket(fd int, d *description) error {
 }
 
 func describeUDP(fd int, d *description) error {
-	if events, err := readiness(fd); err != nil {
+	events, err := readiness(fd)
+	if err != nil {
 		return err
 	} else if events&unix.POLLIN != 0 {
 		return busy("an unread UDP datagram")
@@ -52,8 +54,31 @@ func describeUDP(fd int, d *description) error {
 		return fmt.Errorf("read UDP peer: %w", err)
 	}
 	d.Kind, d.UDP = kindUDP, &udpSocket{Local: sockopt.AddrPort(local), Remote: sockopt.AddrPort(remote)}
-	d.UDP.Options, err = sockopt.Read(fd)
-	return err
+	if d.UDP.Options, err = ReadOptions(fd); err != nil {
+		return err
+	}
+	queuesErrors := slices.ContainsFunc(d.UDP.Options, func(o sockopt.Option) bool {
+		return o.Is(unix.IPPROTO_IP, unix.IP_RECVERR) || o.Is(unix.IPPROTO_IPV6, unix.IPV6_RECVERR)
+	})
+	// Asking for the error would take it. No datagram leaves a stack, so only one can come.
+	if d.Refused = events&unix.POLLERR != 0; d.Refused && (queuesErrors || !d.UDP.Remote.IsValid()) {
+		return busy("an unread error on a UDP socket")
+	}
+	memory := make([]byte, 4*unix.SK_MEMINFO_VARS)
+	if err := sockopt.Get(fd, unix.SOL_SOCKET, unix.SO_MEMINFO, memory); err != nil {
+		return fmt.Errorf("read a UDP socket's memory: %w", err)
+	} else if binary.NativeEndian.Uint32(memory[4*unix.SK_MEMINFO_OPTMEM:]) > 0 { // no call lists them
+		return unsupported("a UDP socket with multicast groups or IPv6 headers")
+	}
+	return nil
+}
+
+// ReadOptions is sockopt.Read, but refuses a socket that would lose its filter.
+func ReadOptions(fd int) ([]sockopt.Option, error) {
+	if sockopt.HasFilter(fd) {
+		return nil, unsupported("a socket with a filter")
+	}
+	return sockopt.Read(fd)
 }
 
 func (s *script) openUDP(d *description, cloexec, at int) {
@@ -63,6 +88,13 @@ func (s *script) openUDP(d *description, cloexec, at int) {
 	if u.Local.Port() != 0 {
 		address := cInternetAddress(u.Local)
 		s.call("bind UDP socket to "+u.Local.String(), unix.SYS_BIND, at, address, len(address))
+	}
+	if d.Refused { // nothing can listen on port 0
+		address := cInternetAddress(netip.AddrPortFrom(u.Local.Addr(), 0))
+		const what, patienceMillis = "have a datagram refused", 10_000
+		s.call(what, unix.SYS_CONNECT, at, address, len(address))
+		s.call(what, unix.SYS_SENDTO, at, 0, 0, 0, 0, 0)
+		s.expect(1, what, unix.SYS_POLL, cStruct(unix.PollFd{Fd: int32(at)}), 1, patienceMillis)
 	}
 	if u.Remote.IsValid() {
 		address := cInternetAddress(u.Remote)

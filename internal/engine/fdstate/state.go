@@ -35,9 +35,10 @@ type State struct {
 	Label               string         `cbor:"22,keyasint,omitempty"` // the caller's too: see capture.SaveOptions
 	TempAccessedNanos   map[int]int64  `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
 
-	TempInodes []uint64              `cbor:"50,keyasint,omitempty"` // by entry
-	LastInodes map[string]uint64     `cbor:"51,keyasint,omitempty"` // by temporary folder: no other file may get a number up to this
-	PollsSlept map[int]time.Duration `cbor:"52,keyasint,omitempty"` // the caller's too: by thread
+	TempInodes    []uint64              `cbor:"50,keyasint,omitempty"` // by entry
+	LastInodes    map[string]uint64     `cbor:"51,keyasint,omitempty"` // by temporary folder: no other file may get a number up to this
+	PollsSlept    map[int]time.Duration `cbor:"52,keyasint,omitempty"` // the caller's too: by thread
+	ParentThreads map[int]int           `cbor:"53,keyasint,omitempty"` // the caller's too: by pid, where it matters and is no leader
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
@@ -103,6 +104,8 @@ type description struct {
 	NextWatchID int    `cbor:"16,keyasint,omitempty"`
 	Digest      []byte `cbor:"17,keyasint,omitempty"` // of a file with a Stamp, which it then overrules
 	PeerPID     int    `cbor:"40,keyasint,omitempty"` // what SO_PEERCRED gives in the sandbox, if anything; for a listener, who made it listen
+	Senders     []int  `cbor:"50,keyasint,omitempty"` // the pid of each unread message, if the socket asks for them
+	Refused     bool   `cbor:"51,keyasint,omitempty"` // a UDP socket has yet to report ECONNREFUSED
 }
 
 // stamp identifies the version of a read-only file, such as a JAR, that the

@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,6 +63,7 @@ func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[strin
 		return err
 	}
 	names, err := f.Readdirnames(-1)
+	err = cmp.Or(err, checkAttributes(f, folder))
 	f.Close()
 	if err != nil {
 		return err
@@ -97,6 +99,9 @@ func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (e
 	st := info.Sys().(*syscall.Stat_t)
 	if int(st.Uid) != c.tree.UID || info.IsDir() && c.isMountedElsewhere(full, st.Dev) {
 		return nil // the sandbox put it there, and will again
+	}
+	if unix.NsecToTimespec(st.Mtim.Nano()).Sec != st.Mtim.Sec || unix.NsecToTimespec(st.Atim.Nano()).Sec != st.Atim.Sec {
+		return unsupported("the times of %s, which are centuries away", full)
 	}
 	entry := tempEntry{Path: []byte(full), Mode: st.Mode, ModifiedNanos: info.ModTime().UnixNano()}
 	id := fileID{st.Dev, st.Ino}
@@ -144,12 +149,19 @@ func (c *capturer) readTempFile(dir *os.Root, full string, info fs.FileInfo) (co
 		return content{}, err
 	}
 	defer f.Close()
+	if err := checkAttributes(f, full); err != nil {
+		return content{}, err
+	}
+	return readContent(int(f.Fd()), info.Size(), &c.budget)
+}
+
+func checkAttributes(f *os.File, full string) error {
 	attributes := make([]byte, 256)
 	n, err := unix.Flistxattr(int(f.Fd()), attributes)
 	if errors.Is(err, unix.ERANGE) || err == nil && hasUserAttribute(attributes[:n]) {
-		return content{}, unsupported("the extended attributes of %s", full)
+		return unsupported("the extended attributes of %s", full)
 	}
-	return readContent(int(f.Fd()), info.Size(), &c.budget)
+	return nil
 }
 
 // hasUserAttribute skips labels that a security module puts on every file.
@@ -180,13 +192,18 @@ func (p *Plan) makeTempEntry(e tempEntry) {
 	}
 }
 
-// finishTemp adds hard links, times and modes, once every file exists.
-func (p *Plan) finishTemp() {
+// linkTemp adds the second names of sockets, or of all other files.
+func (p *Plan) linkTemp(ofSockets bool) {
 	for _, e := range p.state.Temp {
-		if e.isSecondName() {
+		if e.isSecondName() && ofSockets == (e.Mode&unix.S_IFMT == unix.S_IFSOCK) {
 			p.shared.call("restore "+string(e.Path), unix.SYS_LINK, cString(e.Target), cString(e.Path))
 		}
 	}
+}
+
+// finishTemp adds times and modes, once the sockets are bound.
+func (p *Plan) finishTemp() {
+	p.linkTemp(true)
 	for i, e := range slices.Backward(p.state.Temp) {
 		name, what := cString(e.Path), "restore "+string(e.Path)
 		times := [2]unix.Timespec{unix.NsecToTimespec(e.ModifiedNanos), unix.NsecToTimespec(e.ModifiedNanos)}

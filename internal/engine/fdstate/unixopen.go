@@ -106,7 +106,9 @@ func (p *Plan) openUnixPair(index int, listeners, named map[string]int) {
 		s.setOptions(fds[i], u.Options)
 	}
 	for i, u := range ends {
-		s.refill(fds[i], u, ends[1-i].Unread)
+		if reader := descriptions[1-i]; reader >= 0 {
+			s.refill(fds[i], u, ends[1-i].Unread, p.state.Descriptions[reader].Senders)
+		}
 		if descriptions[i] >= 0 && p.state.Descriptions[descriptions[i]].Reset {
 			s.call("leave a byte for the closing peer", unix.SYS_SENDTO, fds[i], []byte{0}, 1, refillFlags, 0, 0)
 		}
@@ -165,13 +167,16 @@ func (s *script) listenUnix(fd, backlog, pid int) {
 }
 
 // refill has the socket u send messages through a larger buffer, and then gives it its own size again.
-func (s *script) refill(fd int, u *unixSocket, messages [][]byte) {
+func (s *script) refill(fd int, u *unixSocket, messages [][]byte, senders []int) {
 	if len(messages) == 0 {
 		return
 	}
 	s.setOptions(fd, []sockopt.Option{largestSendBuffer})
-	for _, message := range messages {
+	for i, message := range messages {
 		s.expect(len(message), "refill Unix socket", unix.SYS_SENDTO, fd, message, len(message), refillFlags, 0, 0)
+		if i < len(senders) {
+			s.by(senders[i])
+		}
 	}
 	s.setOptions(fd, sockopt.BufferSizes(u.Options))
 }

@@ -3,13 +3,9 @@ package fdstate
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/engine/sockopt"
 )
 
 // Bits of unixSocket.Shutdown.
@@ -57,13 +53,13 @@ func (c *capturer) saveUnixSockets() error {
 			if d.PeerPID, err = c.tree.PeerPID(fd); err != nil {
 				return err
 			}
-			if d.Unix.Options, err = sockopt.Read(fd); err != nil || d.Unix.Listening {
+			if d.Unix.Options, err = ReadOptions(fd); err != nil || d.Unix.Listening {
 				return err
 			}
-			if d.Reset, err = wasReset(fd, d.Unix, facts[i].unread); err != nil {
+			if d.Reset, err = wasReset(fd, d.Unix, facts[i].unread); err != nil || d.Reset && facts[i].unread == 0 { // a peek would take the error
 				return err
 			}
-			d.Unix.Unread, err = peekUnix(fd, d.Unix.Type, facts[i].unread, &c.budget)
+			err = c.peekUnix(fd, d, facts[i].unread)
 			return cmp.Or(err, checkFits(d.Unix))
 		})
 	})
@@ -78,6 +74,8 @@ func (c *capturer) saveUnixSockets() error {
 func wasReset(fd int, u *unixSocket, unread int) (bool, error) {
 	events, err := readiness(fd)
 	switch {
+	case events&unix.POLLPRI != 0:
+		return false, busy("urgent data on a Unix socket")
 	case events&unix.POLLERR == 0:
 		return false, err
 	case u.Type == unix.SOCK_DGRAM || u.Peer != peerClosed || u.Type == unix.SOCK_SEQPACKET && unread > 0:
@@ -163,38 +161,4 @@ func (s *State) isPair(index int) bool {
 	}
 	peer := s.Descriptions[u.Peer].Unix
 	return peer.Peer == index && u.Peer != index && (u.Type != unix.SOCK_DGRAM || len(u.Name)+len(peer.Name) == 0)
-}
-
-// peekUnix copies the messages that wait on a socket. unread counts their bytes,
-// but on a datagram socket only those of the first.
-func peekUnix(fd, socketType, unread int, b *budget) (messages [][]byte, err error) {
-	if unread == 0 && socketType != unix.SOCK_DGRAM {
-		return nil, nil
-	}
-	previous, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
-	if err == nil {
-		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("set peek offset: %w", err)
-	}
-	defer func() { err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, previous)) }()
-	buffer := make([]byte, MaxArgumentBytes)
-	for unread > 0 || socketType == unix.SOCK_DGRAM {
-		n, _, flags, _, err := unix.Recvmsg(fd, buffer, nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		switch {
-		case errors.Is(err, unix.EAGAIN) && socketType == unix.SOCK_DGRAM:
-			return messages, nil
-		case err != nil:
-			return nil, fmt.Errorf("copy unread bytes of a Unix socket: %w", err)
-		case flags&unix.MSG_TRUNC != 0:
-			return nil, busy("a very large unread message on a Unix socket")
-		}
-		// Charging for empty messages also bounds the loop.
-		if err := b.spend(n + pageBytes); err != nil {
-			return nil, err
-		}
-		messages, unread = append(messages, slices.Clone(buffer[:n])), unread-n
-	}
-	return messages, nil
 }

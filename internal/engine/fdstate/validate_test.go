@@ -38,7 +38,7 @@ func FuzzPlan(f *testing.F) {
 		if err != nil {
 			return
 		}
-		p := newPlan(&s, [2]int{0, 1}, highest+2, nil)
+		p := newPlan(&s, [2]int{0, 1}, highest+2, map[string]uint64{})
 		for _, table := range s.Tables {
 			require.NotEmpty(t, p.Process(table.NSPID))
 		}

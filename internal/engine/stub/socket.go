@@ -52,3 +52,21 @@ func (i *Init) PeerPID(socket int) (int, error) {
 	}
 	return int(le.Uint32(t.Data(credentials, unix.SizeofUcred))), nil
 }
+
+// Recvmsg is that call as the sandbox makes it, so that credentials have its pids. It must not block.
+func (i *Init) Recvmsg(socket int, data, control []byte, flags int) (dataBytes, controlBytes, gotFlags int, _ unix.Sockaddr, err error) {
+	t := &Table{}
+	dataAt, controlAt := t.Space(len(data)), t.Space(len(control))
+	header := t.Words(0, 0, t.Words(dataAt, len(data)), 1, controlAt, len(control), 0)
+	call := t.Call(unix.SYS_RECVMSG, t.Take(socket), header, flags).Allow()
+	if err := i.Run(t); err != nil {
+		return 0, 0, 0, nil, err
+	} else if dataBytes = int(call.Result()); dataBytes < 0 {
+		return 0, 0, 0, nil, unix.Errno(-dataBytes)
+	}
+	copy(data, t.Data(dataAt, dataBytes))
+	copy(control, t.Data(controlAt, len(control)))
+	const controlBytesAt, flagsAt = 40, 48
+	filled := t.Data(header, unix.SizeofMsghdr)
+	return dataBytes, int(le.Uint64(filled[controlBytesAt:])), int(le.Uint32(filled[flagsAt:])), nil, nil
+}

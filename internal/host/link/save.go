@@ -11,7 +11,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/fdstate"
-	"tidewell/internal/engine/sockopt"
 )
 
 // maxSockets bounds how many of the node's descriptors one stack's running parts can take.
@@ -119,7 +118,7 @@ func (t *Table) describe(sockets []socket, serverPorts []int) ([]end, error) {
 			return nil, err
 		}
 		views[i], ends[i] = v, end{Part: s.part, Token: s.token, Condition: v.condition, Local: v.local, Shut: v.shut}
-		if ends[i].Options, err = sockopt.Read(s.fd); err != nil {
+		if ends[i].Options, err = fdstate.ReadOptions(s.fd); err != nil {
 			return nil, err
 		}
 		if v.condition == listening {

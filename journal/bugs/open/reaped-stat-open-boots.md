@@ -1,6 +1,6 @@
 # An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`.
 
-Status: partly fixed. Rank C6.
+Status: fixed. Rank C6.
 
 **Found by** a tester of the engine's fixes, a model, in an app with psutil. That case came with [the fix for start times](../fixed/child-start-time.md).
 
@@ -18,9 +18,8 @@ The offset is not kept, since the builder's text would fill the kernel's buffer:
 Twelve more files followed, such as `cmdline`, `environ`, `maps` and `io`. We had feared a rule for each, and reads of a live process's memory at a save. Neither was needed: opening them again, or reading no bytes,
 gives `ESRCH`, and the builder's own file then fails or ends just as the child's did.
 
-**What remains.** With any other open, the wake fails and the app boots. Some, such as `mountinfo` and `auxv`, go on answering after their process has ended, so the builder's would tell of the builder.
+With any other open, or a zombie's `io`, the wake still failed. The lists of mounts are the same for the whole sandbox, so the builder's now serve for those too.
+The rest, such as `auxv`, would tell of the builder. For them the save waits, and then the part sleeps by a clean stop that names the file.
 
 **Tests.** `TestAnOpenFileOfAReapedProcessStillSaysThatItIsGone` and `TestEachKindOfOpenFileOfAReapedProcessReadsAsBeforeTheSleep`. The find was `reaped_stat_open_boots`.
-`images/reaped_mountinfo_boots.py` in `test/known` shows what remains, and is expected to fail.
-
-The wake also fails for the open `io` of a child that has ended and is not yet reaped: the kernel refuses to open a zombie's again. A tester saw this in the engine alone.
+`TestStateSurvivesSleeps` has `mounts_of_a_reaped_child`, and `TestPassingStateIsBusy` the rest.

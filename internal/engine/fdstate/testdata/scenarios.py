@@ -2,6 +2,7 @@
 
 Each scenario calls pause() where the sleeps go. Those named refuse_* and busy_*
 set up something that cannot be saved; their docstring is part of the expected error.
+That of known_* names an open bug.
 """
 
 import array
@@ -11,6 +12,7 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
 import select
 import signal
 import socket
@@ -838,6 +840,207 @@ def refuse_open_file_after_very_many_others() -> None:
         os.close(os.open("/tmp", os.O_TMPFILE | os.O_RDWR))
     with open("/tmp/late", "w"):
         pause()
+
+
+def asleep_empty_packets() -> None:
+    pairs = [socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(3)]
+    for (sender, _), packets in zip(pairs, ([b"x", b"", b""], [b""], [b"x", b""]), strict=True):
+        for packet in packets:
+            sender.send(packet)
+    pairs[2][0].close()
+    pause()
+    for (_, reader), packets in zip(pairs, ([b"x", b"", b""], [b""]), strict=False):
+        same([reader.recv(9, socket.MSG_DONTWAIT) for _ in packets], packets)
+        same(select.select([reader], [], [], 0)[0], [])
+    same(pairs[2][1].recv(9), b"x")
+
+
+def test_senders_of_unread_messages() -> None:
+    pairs = [socket.socketpair(socket.AF_UNIX, kind) for kind in (socket.SOCK_DGRAM, socket.SOCK_SEQPACKET, socket.SOCK_STREAM)]
+    for _, reader in pairs:
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+    if (pid := os.fork()) != 0:
+        select.select([pairs[-1][1]], [], [])
+    for sender, _ in pairs:
+        sender.send(b"x")
+    if pid == 0:
+        signal.pause()
+    pause()
+    for _, reader in pairs:
+        same([struct.unpack("3i", reader.recvmsg(9, 99)[1][0][2])[0] for _ in range(2)], [pid, os.getpid()])
+
+
+def test_pending_refusal_of_a_datagram() -> None:
+    caller = socket.socket(type=socket.SOCK_DGRAM)
+    with socket.socket(type=socket.SOCK_DGRAM) as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        deaf.connect(peer := deaf.getsockname())
+        caller.connect(peer)
+        caller.send(b"x")
+        select.select([caller], [], [])
+    pause()
+    fails(errno.ECONNREFUSED, lambda: caller.recv(9, socket.MSG_DONTWAIT))
+    same(caller.getpeername(), peer)
+
+
+def refuse_attributes_of_a_folder() -> None:
+    """the extended attributes of /tmp/folder"""
+    os.mkdir("/tmp/folder")
+    os.setxattr("/tmp/folder", "user.colour", b"red")
+    pause()
+
+
+def test_flock_of_a_mapping_whose_descriptor_is_closed_later() -> None:
+    fd = create("/tmp/table", b"x")
+    libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+    fcntl.flock(fd, fcntl.LOCK_EX)
+    pause()
+    os.close(fd)
+    fails(errno.EAGAIN, lambda: fcntl.flock(os.open("/tmp/table", os.O_RDONLY), fcntl.LOCK_SH | fcntl.LOCK_NB))
+
+
+def test_child_that_is_to_die_with_a_thread() -> None:
+    (told, tell), done, pids = os.pipe(), threading.Event(), []
+
+    def parent() -> None:
+        if (pid := os.fork()) == 0:
+            set_death_signal = 1
+            libc.prctl(set_death_signal, signal.SIGKILL)
+            os.write(tell, b"x")
+            signal.pause()
+        pids.append(pid)
+        done.wait()
+
+    threading.Thread(target=signal.pause, daemon=True).start()
+    (thread := threading.Thread(target=parent)).start()
+    os.read(told, 1)
+    pause()
+    same(os.waitpid(-1, os.WNOHANG), (0, 0))
+    done.set()
+    thread.join()
+    assert select.select([os.pidfd_open(pids[0])], [], [], 20)[0]
+
+
+def test_named_pipe_that_is_open_by_its_second_name() -> None:
+    os.mkfifo("/tmp/first")
+    os.link("/tmp/first", "/tmp/second")
+    fd = os.open("/tmp/second", os.O_RDWR)
+    os.write(fd, b"a")
+    pause()
+    os.write(os.open("/tmp/first", os.O_WRONLY), b"b")
+    same(os.read(fd, 9), b"ab")
+
+
+def refuse_descriptor_at_the_limit() -> None:
+    """too near the limit"""
+    os.dup2(0, min(resource.getrlimit(resource.RLIMIT_NOFILE)[0], 1 << 20) - 1)
+    pause()
+
+
+def open_of_ended_child(name: str, flags: int = 0) -> int:
+    for _ in range(3):  # a wake may use the first one's pid
+        if (pid := os.fork()) == 0:
+            signal.pause()
+        with open(f"/proc/{pid}/{name}") as file:
+            os.dup2(file.fileno(), 99)
+        os.kill(pid, signal.SIGKILL)
+        os.waitid(os.P_PID, pid, os.WEXITED | flags)
+    return 99
+
+
+def test_mounts_of_a_reaped_child() -> None:
+    fd = open_of_ended_child("mountinfo")
+    pause()
+    with open(fd) as mounts:
+        assert " /proc " in mounts.read()
+
+
+def busy_rare_file_of_a_reaped_child() -> None:
+    """auxv, whose process has ended"""
+    open_of_ended_child("auxv")
+    pause()
+
+
+def busy_private_file_of_a_zombie() -> None:
+    """io, whose process has ended"""
+    open_of_ended_child("io", os.WNOWAIT)
+    pause()
+
+
+def refuse_empty_database_with_any_name_in_tmp() -> None:
+    """the SQLite database /tmp/store"""
+    with sqlite3.connect("/tmp/store"):
+        pause()
+
+
+def refuse_multicast_group() -> None:
+    """multicast"""
+    member = socket.socket(type=socket.SOCK_DGRAM)
+    member.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.2.3") + socket.inet_aton("127.0.0.1"))
+    pause()
+
+
+def refuse_socket_filter() -> None:
+    """a socket with a filter"""
+    attach_filter, drop_all = 26, array.array("H", [6, 0, 0, 0])
+    pair = socket.socketpair(type=socket.SOCK_DGRAM)
+    pair[0].setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, drop_all.buffer_info()[0]))
+    pause()
+
+
+def busy_urgent_byte() -> None:
+    """urgent data"""
+    pair = socket.socketpair()
+    pair[0].send(b"x", socket.MSG_OOB)
+    pause()
+    same(pair[1].recv(1, socket.MSG_OOB), b"x")
+
+
+def refuse_time_out_of_range() -> None:
+    """the times of /tmp/late"""
+    os.close(create("/tmp/late"))
+    os.utime("/tmp/late", (0, 10**10))
+    pause()
+
+
+def known_numbers_of_a_pipe() -> None:
+    """file-numbers-change"""
+    before = os.fstat(end := os.pipe()[0])
+    pause()
+    same(os.fstat(end).st_ino, before.st_ino)
+
+
+def known_pidfd_of_a_peer() -> None:
+    """hidden-kernel-state"""
+    pair, peer_pidfd = socket.socketpair(), 77
+    pause()
+    signal.pidfd_send_signal(pair[0].getsockopt(socket.SOL_SOCKET, peer_pidfd), 0)
+
+
+def known_spent_watch() -> None:
+    """hidden-kernel-state"""
+    poller, (reader, writer) = select.epoll(), os.pipe()
+    poller.register(reader, select.EPOLLIN | select.EPOLLONESHOT)
+    os.write(writer, b"x")
+    poller.poll()
+    pause()
+    os.close(writer)
+    same(poller.poll(0), [])
+
+
+def known_empty_message_that_was_peeked_at() -> None:
+    """hidden-kernel-state"""
+    sender, reader = socket.socketpair(type=socket.SOCK_DGRAM)
+    sender.send(b"")
+    reader.recv(9, socket.MSG_PEEK)
+    pause()
+    same(reader.recv(9, socket.MSG_DONTWAIT), b"")
+
+
+def known_flock_of_a_mapped_file_that_is_open_twice() -> None:
+    """hidden-kernel-state"""
+    create("/tmp/table", b"x")
+    test_flock_of_a_mapping_whose_descriptor_is_closed_later()
 
 
 def refuse_database_in_tmp() -> None:
