@@ -172,12 +172,13 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [damaged-point-stops-copies](bugs/open/damaged-point-stops-copies.md) | A | A bad block in an old point keeps a last replica from being copied or recovered. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
+| [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
+| [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
-| [reaped-stat-open-boots](bugs/open/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`. | partly fixed |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. On any node, the 5 s begin only once a small body has arrived. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
@@ -404,6 +405,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [hangups-count-as-errors](bugs/fixed/hangups-count-as-errors.md) | B | Visitors who left were counted as failures, and the first real failures were not seen. | fixed |
+| [headless-database-in-tmp](bugs/fixed/headless-database-in-tmp.md) | B | An empty or encrypted SQLite database in `/tmp` with an unusual name was saved, and then its connections did not exclude each other. | fixed |
 | [health-path-hides-page](bugs/fixed/health-path-hides-page.md) | B | Visitors got the platform's `ok` for a page that was also the health path. | fixed |
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [hint-reaches-old-app](bugs/fixed/hint-reaches-old-app.md) | B | A moved domain reached its old app, if that app had not been told of the move | fixed |
@@ -417,6 +419,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [no-start-booted-after-crash](bugs/fixed/no-start-booted-after-crash.md) | B | A crash during an import booted a release that was deployed with `--no-start`. | fixed |
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
+| [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
@@ -438,6 +441,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-loses-linked-files](bugs/fixed/site-loses-linked-files.md) | B | A site lost the files that it linked to from beside its folder. | fixed |
 | [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
 | [site-serves-damaged-file](bugs/fixed/site-serves-damaged-file.md) | B | A site's replica served damaged files with 200, and lost ones as 404. | fixed |
+| [small-state-dropped](bugs/fixed/small-state-dropped.md) | B | A sleep silently dropped empty packets, a UDP error, multicast groups, socket filters and a folder's attributes. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
 | [tmp-library-swapped](bugs/fixed/tmp-library-swapped.md) | B | After a wake, `dlopen` of a library in `/tmp` could return another one. | fixed |
@@ -481,6 +485,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mapped-file-permissions](bugs/fixed/mapped-file-permissions.md) | C6 | An app that maps a file of `/data` and then makes it read-only boots at its wake. | fixed |
 | [nameless-file-over-quota](bugs/fixed/nameless-file-over-quota.md) | C6 | An app with a nameless file open in `/data` booted at its wake if the volume was past its limit | fixed |
 | [open-etc-file](bugs/fixed/open-etc-file.md) | C6 | An app that has `/etc/hosts` or a similar file open as it sleeps boots at its wake. | fixed |
+| [reaped-stat-open-boots](bugs/fixed/reaped-stat-open-boots.md) | C6 | An app boots after its next sleep if it holds open one of a reaped child's rarer files in `/proc`, such as `mountinfo`. | fixed |
 | [relayed-reply-boots](bugs/fixed/relayed-reply-boots.md) | C6 | An app sleeps by a clean stop if it has a long reply unread on a connection that it opened while its database or cache was booting. | fixed |
 | [room-for-copies-lags](bugs/fixed/room-for-copies-lags.md) | C6 | The memory that a woken app's forks were allowed for their copies could fall short of what the copies took | fixed |
 | [slow-save-stops-database](bugs/fixed/slow-save-stops-database.md) | C6 | Beside an app with a large heap, a sleep can stop PostgreSQL and end its sessions. | fixed |
@@ -590,6 +595,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
+| [saved-image-cannot-wake](bugs/fixed/saved-image-cannot-wake.md) | C | A save took state that no wake could rebuild, so the app lost its memory with no stop signal. | fixed |
 | [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |

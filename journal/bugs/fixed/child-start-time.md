@@ -24,7 +24,7 @@ They now go on before any file is opened. We also left out a JVM with no child, 
 
 **What it could harm.** A node that is killed while it reads its own FUSE file never exits, so it reads a copy of `/proc` without covers. We killed one under an app that polled: nothing was left.
 After 25 sleeps each of three psutil apps the node held no FUSE descriptor. `ps` and `df` are as before. A wake that cannot mount the covers boots.
-An app that still had the file of a reaped process open [slept by a clean stop](../open/reaped-stat-open-boots.md).
+An app that still had the file of a reaped process open [slept by a clean stop](../fixed/reaped-stat-open-boots.md).
 
 **Cost.** On a busy machine a wake took 38 ms against 37 with one child, and 61 against 43 with 40. Reads of those files go through the node, which keeps a thread or two for each such app that is awake.
 A tester's app with a fifth of a processor, which polled psutil without pause, got 2,000 reads in 5 s against 17,000, and cost the node a quarter of a core [outside its limit](../open/stat-reads-escape-cpus.md).
