@@ -162,7 +162,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 ## Bugs
 
-One entry for each cause, worst first. Rank A is lost data; B is wrong answers, holes between tenants and crashes of a node; C is outages, delays and lost work.
+One entry for each cause, worst first. Rank A is lost data and security holes; B is wrong answers, holes between tenants and crashes of a node; C is outages, delays and lost work.
 A "known bug" with a number was on record before testers went through `5369cf9`. An open bug's scripts are in [test/known](../test/known), and a fix replaces them with a Go test.
 A closed one needed no fix, or has none and is a stated limit.
 

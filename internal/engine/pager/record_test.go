@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/trace"
+	"tidewell/internal/known"
 	"tidewell/internal/lab/replay"
 )
 
@@ -41,6 +42,9 @@ func recordAndReplay(t *testing.T, routePages, wakes int) {
 
 	costs, best := replay.Run(traces, "present", replay.Machines["quiet"]), replay.Run(traces, "hindsight", replay.Machines["quiet"])
 	require.Less(t, costs[wakes-1].First, costs[0].First/4, "the route is learned")
+	if wakes > 3 {
+		known.Race(t, "wake-target-missed", func(t known.T) { require.Less(t, costs[2].First, costs[0].First/4, "by its third wake") })
+	}
 	for i := range costs {
 		require.LessOrEqual(t, best[i].First, costs[i].First)
 	}

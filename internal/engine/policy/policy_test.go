@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/engine/image"
+	"tidewell/internal/known"
 	"tidewell/internal/pace"
 )
 
@@ -55,6 +56,7 @@ func TestManyFaultsInAPartInstallThatPartAndNoMore(t *testing.T) {
 	const part, touched = heapPages / 32, 700
 	o := follow(fastDisk, time.Millisecond, scattered(touched, part))
 	require.Less(t, o.faults, touched/3)
+	known.Bug(t, "wake-target-missed", func(t known.T) { require.Less(t, o.faults, touched/4) })
 	require.LessOrEqual(t, o.installed, part)
 	require.Less(t, follow(fastDisk, time.Millisecond, scattered(touched, heapPages)).installed, 4*touched, "they are too far apart")
 

@@ -17,17 +17,17 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 const bugsHead = `
 ## Bugs
 
-One entry for each cause, worst first. Rank A is lost data; B is wrong answers, holes between tenants and crashes of a node; C is outages, delays and lost work.
+One entry for each cause, worst first. Rank A is lost data and security holes; B is wrong answers, holes between tenants and crashes of a node; C is outages, delays and lost work.
 A "known bug" with a number was on record before testers went through ` + "`5369cf9`" + `. An open bug's scripts are in [test/known](../test/known), and a fix replaces them with a Go test.
 A closed one needed no fix, or has none and is a stated limit.
 `
 
-const knownIssuesHead = `# Known issues
+const knownIssuesHeading = "## Known issues\n\n"
 
-These bugs are open, worst first. Each one's page names the test that shows it, or says why there is none. Most are scripts in [test/known](../test/known), which are expected to fail.
+const knownIssuesHead = `These bugs are open, worst first. Each one's page names the test that shows it and is expected to fail, or says why there is none.
 `
 
-var classHeadings = map[string]string{"A": "Lost data", "B": "Wrong answers, and limits that do not hold", "C": "Outages, delays and lost work"}
+var classHeadings = map[string]string{"A": "Lost data and security holes", "B": "Wrong answers, and limits that do not hold", "C": "Outages, delays and lost work"}
 
 func index(tree fs.FS, bugs []bug) (string, error) {
 	var page strings.Builder
@@ -62,7 +62,7 @@ func cell(text string) string { return strings.ReplaceAll(text, "|", `\|`) }
 
 func knownIssues(bugs []bug) string {
 	var page strings.Builder
-	page.WriteString(generatedMark + knownIssuesHead)
+	page.WriteString(knownIssuesHeading + generatedMark + knownIssuesHead)
 	class := ""
 	for _, b := range bugs {
 		if !b.isOpen() {
@@ -70,9 +70,9 @@ func knownIssues(bugs []bug) string {
 		}
 		if b.class != class {
 			class = b.class
-			fmt.Fprintf(&page, "\n## %s\n\n", classHeadings[class])
+			fmt.Fprintf(&page, "\n### %s\n\n", classHeadings[class])
 		}
-		fmt.Fprintf(&page, "- %s ([more](../%s))\n", b.title, b.place())
+		fmt.Fprintf(&page, "- %s ([more](%s))\n", b.title, b.place())
 	}
 	return page.String()
 }

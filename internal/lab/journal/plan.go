@@ -11,7 +11,7 @@ import (
 
 const (
 	indexPath       = "journal/README.md"
-	knownIssuesPath = "docs/known-issues.md"
+	knownIssuesPath = "README.md"
 )
 
 var (
@@ -35,7 +35,8 @@ func plan(tree fs.FS) (changes, error) {
 	if err != nil {
 		return todo, err
 	}
-	want[knownIssuesPath] = knownIssues(bugs)
+	beforeIssues, _, _ := strings.Cut(want[knownIssuesPath], knownIssuesHeading)
+	want[knownIssuesPath] = beforeIssues + knownIssues(bugs)
 	if want[indexPath], err = index(tree, bugs); err != nil {
 		return todo, err
 	}
