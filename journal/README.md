@@ -114,7 +114,9 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Topic | Entry | In short |
 |---|---|---|
 | Memory | [breaking-pages](runs/breaking-pages.md) | No wrong page came. Whole loads had three outages, two failing tests, and had taken paging out of many others. Stands: yes. |
+| Testing | [eased-tests](runs/eased-tests.md) | Five checks that could not fail now can, and two old bounds are back as expected failures. The other eased tests are as they were released. |
 | Testing | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
+| Testing | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
 | Tests and measurements | [all-finds](runs/all-finds.md) | None of 237 testers' scripts shows a loss or a wrong answer. Seven are outdated, one showed a new way to a clean stop, since fixed, two show faults that `193cba1` has too, and a few fail when the machine stalls. |
 | Tests and measurements | [breaking-archive](runs/breaking-archive.md) | The archive gave seven wrong answers and `turn` one loss, all fixed before a release; forks' data held. |
 | Tests and measurements | [breaking-builds](runs/breaking-builds.md) | A model that wrote none of it read the changed tests, and tried builds on real nodes: what went wrong was fixed. |
