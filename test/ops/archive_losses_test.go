@@ -199,3 +199,32 @@ func TestARestoreGoesByTheLastWordOnADomain(t *testing.T) {
 	require.NotContains(t, hosts, "gone.example")
 	require.Contains(t, hosts, "back.example")
 }
+
+func TestARestoredTokenDoesNotCoverANamesNextOwner(t *testing.T) {
+	t.Parallel()
+	old, archive := startArchiving(t, harness.Options{Nodes: 1})
+	site := harness.Folder(t, map[string]string{"index.html": "hello"})
+	old.Deploy("blog", site)
+	token := old.Tidewell("tokens", "create", "ci", "--app", "shop,blog,planned")
+	old.Tidewell("destroy", "blog", "--yes")
+	old.Tidewell("domains", "add", "shop", "shop.example")
+	awaitArchived(old, "shop")
+	awaitDomains(old, 1)
+	old.Kill()
+
+	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive-key-file", keyFile(t, "right")}})
+	c.Tidewell("restore-cluster", "--from", archive, "--app", "shop")
+	c.Tidewell("destroy", "shop", "--yes")
+	_, err := c.API(c.Live()).UnarchiveTokens(c.Context(), client.ArchiveSource{From: archive})
+	require.NoError(t, err)
+	limited := client.New(c.Live().API, token)
+	defer limited.Close()
+	for _, name := range []string{"planned", "blog", "shop"} {
+		c.Deploy(name, site)
+		if _, err = limited.Status(c.Context(), name); name == "planned" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "made for another app", name)
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell/internal/store/group"
 )
 
@@ -13,6 +15,14 @@ import (
 // was granted to one owner of a name can be told from what the next is due. The number of the
 // next is kept under this prefix, in the name's own shard.
 const tenureKeyPrefix = "tenure/"
+
+// endedElsewhere marks a tenure that is outside this cluster's count.
+const endedElsewhere = 1 << 63
+
+// EndedTenure stands for one that had ended in the cluster that is named. It is never a name's next.
+func EndedTenure(cluster string, tenure uint64) uint64 {
+	return endedElsewhere | xxh3.HashStringSeed(cluster, tenure)>>2
+}
 
 // Tenure returns the tenure of the app that has a name, or NextTenure if none does.
 func (d *Directory) Tenure(ctx context.Context, name string) (uint64, error) {
@@ -33,7 +43,7 @@ func (d *Directory) NextTenure(ctx context.Context, name string) (uint64, error)
 func (d *Directory) EndTenure(ctx context.Context, a App) error {
 	for {
 		next, version, err := d.readTenure(ctx, a.ID.Name())
-		if err == nil && next <= a.Tenure {
+		if err == nil && (next == a.Tenure || next < a.Tenure && a.Tenure < endedElsewhere) {
 			_, err = d.Put(ctx, tenureKeyPrefix+a.ID.Name(), strconv.AppendUint(nil, a.Tenure+1, 10), version)
 		}
 		if !errors.Is(err, ErrConflict) {

@@ -85,14 +85,20 @@ func (a *API) readRoster(r *http.Request) (source client.ArchiveSource, lineage 
 
 func (a *API) restoreTokens(w http.ResponseWriter, r *http.Request) error {
 	ctx := r.Context()
-	_, _, roster, err := a.readRoster(r)
+	_, lineage, roster, err := a.readRoster(r)
+	if err != nil {
+		return err
+	}
+	retired, err := a.Cluster.Directory.Retirements(ctx)
 	if err != nil {
 		return err
 	}
 	granted := roster.Granted()
-	outcome, err := a.tokens().Import(ctx, roster.Tokens, func(name string) (token.Owner, error) {
+	outcome, err := a.tokens().Import(ctx, lineage.Name, roster.Tokens, func(name string) (token.Owner, error) {
 		here, err := a.holderOf(ctx, name)
 		switch {
+		case here.ID == "" && slices.ContainsFunc(retired[directory.AppKey(name)], func(id string) bool { return granted[app.ID(id)] }):
+			return token.Gone, err
 		case err != nil, here.ID == "", granted[here.ID], granted[here.origin] && here.origin.Name() == name:
 			return token.OwnOrFree, err
 		case a.summaries(ctx, []directory.App{here.App})[here.ID].Version == 0:

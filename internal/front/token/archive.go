@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -14,6 +16,9 @@ import (
 
 // absentToken begins the holder that is retired when a name is revoked which the cluster lacks, and an archive may have.
 const absentToken = "absent"
+
+// unnumbered stands for a tenure that has ended after its export.
+const unnumbered = math.MaxUint64
 
 func absentNotes(holders []string) []string {
 	return slices.DeleteFunc(slices.Clone(holders), func(holder string) bool { return !strings.HasPrefix(holder, absentToken) })
@@ -31,10 +36,16 @@ func (s Store) Export(ctx context.Context) (exported [][]byte, _ error) {
 	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
 		var found stored
 		failure := cbor.Unmarshal(entry.Value, &found)
+		found.Ended = map[string]uint64{}
 		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
 			holder, err := s.Directory.Lookup(ctx, name)
 			if errors.Is(err, directory.ErrNotFound) {
-				return false
+				next, err := s.Directory.NextTenure(ctx, name)
+				if failure = errors.Join(failure, err); next == found.Grant.Tenures[name] {
+					return false
+				}
+				found.Ended[name] = found.Grant.Tenures[name]
+				return true
 			}
 			failure = errors.Join(failure, err)
 			return holder.Tenure != found.Grant.Tenures[name]
@@ -63,6 +74,23 @@ func Lost(earlier, present [][]byte, retired directory.Retirements) (map[string]
 	return lost, nil
 }
 
+// WithEnded returns an exported token as it is once the apps of some names are destroyed.
+func WithEnded(exported []byte, isDestroyed func(name string) bool) ([]byte, error) {
+	var found stored
+	if err := cbor.Unmarshal(exported, &found); err != nil || !slices.ContainsFunc(found.Grant.Apps, isDestroyed) {
+		return exported, err
+	}
+	ended := map[string]uint64{}
+	maps.Copy(ended, found.Ended)
+	for _, name := range found.Grant.Apps {
+		if isDestroyed(name) {
+			ended[name] = unnumbered
+		}
+	}
+	found.Grant.Apps, found.Ended = slices.DeleteFunc(found.Grant.Apps, isDestroyed), ended
+	return cbor.Marshal(found)
+}
+
 // Owner says whose an app's name is, to a token that was exported with it.
 type Owner int
 
@@ -72,6 +100,8 @@ const (
 	Stranger
 	// Undecided is an app with no release yet, which may be half of a restore.
 	Undecided
+	// Gone is a free name whose app was restored, and has been destroyed since.
+	Gone
 )
 
 // Imported names the tokens that Import has stored, and those that it has left out.
@@ -83,7 +113,8 @@ type Imported struct {
 }
 
 // Import stores the exported tokens whose names are free, without the apps that are now a stranger's. One that was revoked here stays so.
-func (s Store) Import(ctx context.Context, exported [][]byte, ownerOf func(name string) (Owner, error)) (outcome Imported, _ error) {
+// From names the cluster that has exported them.
+func (s Store) Import(ctx context.Context, from string, exported [][]byte, ownerOf func(name string) (Owner, error)) (outcome Imported, _ error) {
 	// A revocation leaves its note and then deletes, so in this order one of the two reads shows the token.
 	present, err := s.List(ctx, nil)
 	if err != nil {
@@ -105,7 +136,7 @@ func (s Store) Import(ctx context.Context, exported [][]byte, ownerOf func(name 
 			outcome.Revoked = append(outcome.Revoked, name)
 			continue
 		}
-		switch err := s.importOne(ctx, found, ownerOf); {
+		switch err := s.importOne(ctx, from, found, ownerOf); {
 		case err == nil:
 			outcome.Restored = append(outcome.Restored, name)
 		case errors.Is(err, errUndecided):
@@ -119,8 +150,10 @@ func (s Store) Import(ctx context.Context, exported [][]byte, ownerOf func(name 
 
 var errUndecided = errors.New("an app of the token has no release yet")
 
-func (s Store) importOne(ctx context.Context, found stored, ownerOf func(name string) (Owner, error)) error {
+func (s Store) importOne(ctx context.Context, from string, found stored, ownerOf func(name string) (Owner, error)) error {
 	var own []string
+	ended := map[string]uint64{}
+	maps.Copy(ended, found.Ended)
 	for _, name := range found.Grant.Apps {
 		switch owner, err := ownerOf(name); {
 		case err != nil:
@@ -129,8 +162,13 @@ func (s Store) importOne(ctx context.Context, found stored, ownerOf func(name st
 			return errUndecided
 		case owner == OwnOrFree:
 			own = append(own, name)
+		case owner == Gone:
+			ended[name] = unnumbered
 		}
 	}
-	found.Grant.Apps = own
+	for name, tenure := range ended {
+		ended[name] = directory.EndedTenure(from, tenure)
+	}
+	found.Grant.Apps, found.Grant.Tenures = append(own, slices.Sorted(maps.Keys(ended))...), ended
 	return s.put(ctx, found.Grant, found.Hash)
 }

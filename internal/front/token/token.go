@@ -61,6 +61,8 @@ type stored struct {
 	Hash  [sha256.Size]byte `cbor:"2,keyasint"`
 	// Follows has the absentNotes that are older than the token, and so do not revoke it.
 	Follows []string `cbor:"3,keyasint,omitempty"`
+	// Ended has, in an export, the tenures of the names whose apps were destroyed. Grant.Apps lacks those.
+	Ended map[string]uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Store is the cluster's tokens.
@@ -69,15 +71,16 @@ type Store struct{ Directory *directory.Directory }
 // Create stores a grant and returns its token, which cannot be had again.
 func (s Store) Create(ctx context.Context, grant Grant) (string, error) {
 	token := grant.Name + "." + rand.Text()
-	grant.Created = time.Now().UTC()
+	grant.Created, grant.Tenures = time.Now().UTC(), map[string]uint64{}
 	return token, s.put(ctx, grant, sha256.Sum256([]byte(token)))
 }
 
-// put binds the grant to the apps that have its names now, or that next do.
+// put binds the grant to the apps that have its names now, or that next do, unless it has a tenure for them.
 func (s Store) put(ctx context.Context, grant Grant, hash [sha256.Size]byte) error {
-	grant.Tenures = map[string]uint64{}
 	for _, name := range grant.Apps {
-		if tenure, err := s.Directory.Tenure(ctx, name); err != nil {
+		if grant.Tenures[name] != 0 {
+			continue
+		} else if tenure, err := s.Directory.Tenure(ctx, name); err != nil {
 			return err
 		} else if tenure != 0 {
 			grant.Tenures[name] = tenure
@@ -87,7 +90,7 @@ func (s Store) put(ctx context.Context, grant Grant, hash [sha256.Size]byte) err
 	if err != nil {
 		return err
 	}
-	value, err := cbor.Marshal(stored{grant, hash, absentNotes(retired)})
+	value, err := cbor.Marshal(stored{Grant: grant, Hash: hash, Follows: absentNotes(retired)})
 	if err == nil {
 		_, err = s.Directory.Put(ctx, keyPrefix+grant.Name, value, directory.Absent)
 	}

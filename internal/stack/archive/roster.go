@@ -64,6 +64,15 @@ func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
 		}
 	}
 	lost, err := token.Lost(last.Tokens, r.Tokens, retired)
+	destroyed := map[string]bool{}
+	for id := range last.Granted() {
+		destroyed[id.Name()] = r.Destroyed[id]
+	}
+	for name, exported := range lost {
+		if lost[name], err = token.WithEnded(exported, func(name string) bool { return destroyed[name] }); err != nil {
+			return err
+		}
+	}
 	r.Tokens, r.LostTokens = slices.AppendSeq(r.Tokens, maps.Values(lost)), slices.Sorted(maps.Keys(lost))
 	return err
 }

@@ -108,3 +108,18 @@ func TestWhatAnEarlierReleaseRemovedDoesNotCountAsLost(t *testing.T) {
 		require.Empty(t, roster.Domains)
 	})
 }
+
+func TestALostTokenLosesAnAppThatIsDestroyedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		exported, err := cbor.Marshal(map[int]any{1: token.Grant{Name: "lost", Apps: []string{"shop", "blog"}}})
+		require.NoError(t, err)
+		a := archiverInFolder(t)
+		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true, "blog.a": true}, Tokens: [][]byte{exported}}, nil)
+		roster := roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true, "blog.a": true}}, directory.Retirements{"app/shop": {"shop.a"}})
+		var kept struct {
+			Grant token.Grant `cbor:"1,keyasint"`
+		}
+		require.NoError(t, cbor.Unmarshal(roster.Tokens[0], &kept))
+		require.Equal(t, []string{"blog"}, kept.Grant.Apps)
+	})
+}
