@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/format"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/stack"
@@ -161,6 +162,12 @@ func (a *API) checkNotHalfFilled(ctx context.Context, id app.ID) error {
 func (a *API) createToUnarchive(call *stackCall) error {
 	if call.limited {
 		return failure(http.StatusForbidden, "only the cluster's own token can read the archive")
+	}
+	var asked client.Unarchive
+	if err := json.Unmarshal(call.body, &asked); err != nil {
+		return badRequest(err)
+	} else if asked.Point != 0 && a.Cluster.Members.Level() < format.Six { // such a home would restore the newest
+		return failure(http.StatusConflict, "--point needs every node to be upgraded first: `tidewell nodes` shows each node's level")
 	}
 	call.creates = true
 	return a.createIfNew(call, a.Cluster.Placement.Pick)

@@ -111,10 +111,17 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 		reported.Message = fmt.Sprintf("%s answered %s: check that this is a node's --api address", req.URL.Host, resp.Status)
 		if resp.StatusCode == http.StatusServiceUnavailable { // a node's answer, on all its ports, until it is ready
 			reported.Message = fmt.Sprintf("%s answered %s: a node that is still joining its cluster does that, and its log says what it waits for", req.URL.Host, resp.Status)
+		} else if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusMethodNotAllowed {
+			reported.Message += "; if it is, " + upgradeAdvice
 		}
+	} else if strings.HasPrefix(reported.Message, "json: unknown field") {
+		reported.Message += ": " + upgradeAdvice
 	}
 	return nil, reported
 }
+
+// upgradeAdvice explains the refusals of an earlier release, which cannot do that itself.
+const upgradeAdvice = "that node or the app's home runs an earlier Tidewell, so upgrade it (see `tidewell nodes`)"
 
 // send makes a request with in, unless it is nil, as its JSON body.
 func (c *Client) send(ctx context.Context, method, path string, in any) (*http.Response, error) {
