@@ -157,6 +157,9 @@ func (r *Repairer) RestoreName(ctx context.Context, id app.ID) error {
 	if named != "" {
 		tenure++
 	}
+	if _, err := r.Directory.Reinstate(ctx, directory.AppKey(id.Name()), string(id)); err != nil { // a copy from the archive may have been destroyed
+		return err
+	}
 	winner, err := r.Directory.Claim(ctx, directory.App{ID: id, Replicas: members.Voters, MovedAt: members.Index, Tenure: tenure})
 	if err == nil && winner.ID != id {
 		return ErrNameTaken

@@ -48,6 +48,7 @@ func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
 	for _, id := range retired.Destroyed() {
 		r.Destroyed[id] = true
 	}
+	maps.DeleteFunc(r.Destroyed, func(id app.ID, _ bool) bool { return r.Apps[id] })
 	if r.SinceMS = cmp.Or(last.SinceMS, r.UnixMS); last.SinceMS == 0 {
 		return nil
 	}

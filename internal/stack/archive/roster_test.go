@@ -123,3 +123,13 @@ func TestALostTokenLosesAnAppThatIsDestroyedLater(t *testing.T) {
 		require.Equal(t, []string{"blog"}, kept.Grant.Apps)
 	})
 }
+
+func TestAnAppThatHasItsNameAgainIsNotDestroyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := archiverInFolder(t)
+		storePoints(t, a, "shop.a")
+		roll(t, a, Roster{}, directory.Retirements{"app/shop": {"shop.a", "shop.copy"}})
+		require.Equal(t, Live, fates(t, a, roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true}}, nil))["shop.a"])
+		require.Equal(t, Lost, fates(t, a, roll(t, a, Roster{}, nil))["shop.a"])
+	})
+}
