@@ -11,6 +11,9 @@ import (
 
 const historyLook = 10 * time.Minute
 
+// StackID names the stack that is visited.
+func (v Visit) StackID() app.ID { return v.user.ID }
+
 // Mark proposes a point.
 func (v Visit) Mark(ctx context.Context, cause app.Cause, label string) (epoch.PendingPoint, error) {
 	return v.user.Mark(ctx, cause, label)

@@ -22,17 +22,17 @@ func DumpDatabase(ctx context.Context, v stack.Visit, dump, notes io.Writer) (ap
 	if err != nil {
 		return app.Dump{}, err
 	}
-	rewind, err := lastRewind(v)
+	history, err := historyOf(v)
 	if err != nil {
 		return app.Dump{}, err
 	}
 	about, err := instance.DumpDatabase(ctx, v.Gated(ctx, dump), v.Gated(ctx, notes))
-	about.Cluster += rewind
+	about.Cluster += history
 	return about, err
 }
 
-// lastRewind returns the suffix that tells a cluster's histories apart, since a rewind keeps its name.
-func lastRewind(v stack.Visit) (string, error) {
+// historyOf returns the suffix that tells a cluster's histories apart, since a rewind and a fork keep its name.
+func historyOf(v stack.Visit) (string, error) {
 	var index uint64
 	for _, part := range ledger.PointParts {
 		store, err := v.Volume(part)
@@ -41,10 +41,7 @@ func lastRewind(v stack.Visit) (string, error) {
 		}
 		index = max(index, store.Rewound())
 	}
-	if index == 0 {
-		return "", nil
-	}
-	return fmt.Sprint("@", index), nil
+	return fmt.Sprint("@", v.StackID(), "@", index), nil
 }
 
 // ArchiveData writes /data as of one instant, as a tar archive. If a cluster is named, it must still be the app's.
@@ -53,11 +50,11 @@ func ArchiveData(ctx context.Context, v stack.Visit, cluster string, archive io.
 	if err != nil {
 		return err
 	}
-	rewind, err := lastRewind(v)
+	history, err := historyOf(v)
 	if err != nil {
 		return err
 	}
-	cluster, sameHistory := strings.CutSuffix(cluster, rewind)
+	cluster, sameHistory := strings.CutSuffix(cluster, history)
 	if cluster != "" && !sameHistory {
 		return host.ErrReplaced
 	}
