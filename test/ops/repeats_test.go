@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/test/harness"
 )
 
 func TestABackupFailsIfItsForkIsMadeAgainBetweenItsHalves(t *testing.T) {
@@ -17,5 +19,16 @@ func TestABackupFailsIfItsForkIsMadeAgainBetweenItsHalves(t *testing.T) {
 	require.NoError(t, err)
 	c.Tidewell("destroy", "staging", "--yes")
 	c.Tidewell("fork", "shop", "staging")
-	require.ErrorContains(t, api.ArchiveData(c.Context(), "staging", about.Cluster, io.Discard), "was replaced")
+	require.ErrorContains(t, api.ArchiveData(c.Context(), "staging", about, io.Discard, io.Discard), "was replaced")
+}
+
+func TestARestoreCanBeRepeatedAfterACrashInItsUndoing(t *testing.T) {
+	t.Parallel()
+	c, _ := startArchiving(t, harness.Options{Nodes: 1, Faults: true})
+	archiveWord(c, "first")
+	c.Arm(c.Nodes[0], "deploy.undone", "kill")
+	c.Refused("restore-cluster", "--app", "shop", "--as", "copy", "--point", "999999")
+	c.Restart(c.Nodes[0])
+	require.Contains(t, c.Refused("restore-cluster", "--app", "shop", "--as", "copy"), "try again")
+	require.Equal(t, "word-first", restoredWords(c, "copy"))
 }

@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/verb"
+	"tidewell/internal/store/group"
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
@@ -39,13 +40,18 @@ func readChange(call stackCall) (change client.Change, err error) {
 type pickNodes func(context.Context) ([]peer.ID, error)
 
 // createIfNew claims the name and makes the stack's log.
-// It finishes the work of a node that died between the two.
-func (a *API) createIfNew(call *stackCall, pick pickNodes) error {
+// It finishes the work of a node that died between the two, or as it undid them.
+func (a *API) createIfNew(call *stackCall, pick pickNodes) (err error) {
 	// A client that gives up must not leave a name with no log behind it.
 	ctx, cancel := outlastingClient(call.Context())
 	defer cancel()
 	name, by := call.PathValue("name"), callerOf(call.Request)
 	entry, err := a.Cluster.Directory.Lookup(ctx, name)
+	defer func() {
+		if errors.Is(err, group.ErrGone) && by.mayUse(entry) == nil && a.checkLost(ctx, entry, by) == nil {
+			err = errors.Join(err, a.freeNameOfDeleted(ctx, entry))
+		}
+	}()
 	if errors.Is(err, directory.ErrNotFound) {
 		if err := a.CheckNewHost(a.Router.Host(name)); err != nil {
 			return failure(http.StatusBadRequest, "%v", err)

@@ -6,11 +6,13 @@ import (
 	"net/http"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/route"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
 )
 
 const undoCreateCall = "api.undo-create"
@@ -47,6 +49,19 @@ func (a *API) undoCreateAtHome(call stackCall) {
 func (a *API) serveUndoCreate(ctx context.Context, _ peer.ID, id app.ID) (struct{}, error) {
 	a.undoCreate(ctx, id)
 	return struct{}{}, nil
+}
+
+// freeNameOfDeleted finishes for a node that has deleted a stack and then died. Nothing says whether that had an owner, so its tenure ends.
+func (a *API) freeNameOfDeleted(ctx context.Context, entry directory.App) error {
+	wait.For(ctx, summariesTimeout) // that node may still be at it
+	if now, err := a.Cluster.Directory.Lookup(ctx, entry.ID.Name()); errors.Is(err, directory.ErrNotFound) {
+		return nil
+	} else if now.ID != entry.ID {
+		return err
+	} else if err := a.Cluster.Directory.EndTenure(ctx, entry); err != nil {
+		return err
+	}
+	return a.freeNames(ctx, entry.ID)
 }
 
 // explainRemoval words the error of a deploy whose app went away before it could begin.
