@@ -5,16 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
 )
 
-const restoresAtOnce = 8
+const (
+	restoresAtOnce = 8
+	// roomPause lets nodes clear away the restores that had no room, and report their disks.
+	roomPause = 10 * time.Second
+)
 
 type restoreClusterVerb struct {
 	From    string `placeholder:"URL" help:"The archive, as the nodes reach it. Default: their own --archive."`
@@ -53,28 +59,39 @@ func (v *restoreClusterVerb) Run(ctx context.Context, api *client.Client) error 
 		return fmt.Errorf("the lineage %s has nothing to restore", listing.Lineage)
 	}
 	source.Lineage = listing.Lineage
-	var failed atomic.Int64
-	var restores errgroup.Group
-	restores.SetLimit(restoresAtOnce)
-	for _, archived := range listing.Apps {
-		restores.Go(func() error {
-			if err := v.restore(ctx, api, source, archived); err != nil {
-				failed.Add(1)
-				fmt.Fprintf(os.Stderr, "%s: %s\n", archived.ID.Name(), printable(err.Error()))
-			}
-			return nil
-		})
-	}
-	_ = restores.Wait()
+	failed := v.restoreAll(ctx, api, source, listing.Apps)
 	if listing.NoRoster != "" {
 		err = fmt.Errorf("no domain or token was restored, and apps that were destroyed may be back: %s", listing.NoRoster)
 	} else if v.App == "" {
 		err = restoreTokens(ctx, api, source, listing.LostTokens)
 	}
-	if failed.Load() > 0 {
-		err = errors.Join(err, fmt.Errorf("%d of %d apps were not restored in full; running this again goes on with those", failed.Load(), len(listing.Apps)))
+	if failed > 0 {
+		err = errors.Join(err, fmt.Errorf("%d of %d apps were not restored in full; running this again goes on with those", failed, len(listing.Apps)))
 	}
 	return err
+}
+
+// restoreAll gives the apps that have crowded each other out of a disk a second turn, one by one.
+func (v *restoreClusterVerb) restoreAll(ctx context.Context, api *client.Client, source client.ArchiveSource, apps []client.ArchivedApp) (failed int) {
+	failures := make([]error, len(apps))
+	var restores errgroup.Group
+	restores.SetLimit(restoresAtOnce)
+	for i, archived := range apps {
+		restores.Go(func() error { failures[i] = v.restore(ctx, api, source, archived); return nil })
+	}
+	_ = restores.Wait()
+	cleared := time.Now().Add(roomPause)
+	for i, err := range failures {
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusInsufficientStorage && len(apps) > 1 {
+			wait.For(ctx, time.Until(cleared))
+			err = v.restore(ctx, api, source, apps[i])
+		}
+		if err != nil {
+			failed++
+			fmt.Fprintf(os.Stderr, "%s: %s\n", apps[i].ID.Name(), printable(err.Error()))
+		}
+	}
+	return failed
 }
 
 func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, source client.ArchiveSource, archived client.ArchivedApp) error {
