@@ -16,7 +16,7 @@ import (
 )
 
 // ErrCacheFile says that Redis has refused what the file on its volume holds.
-var ErrCacheFile = errors.New("its append-only file is kept; if the log names an unknown command or format, `move` the app to a node with a later Redis; `deploy --redis volatile` gives the file up")
+var ErrCacheFile = errors.New("its append-only file is kept, and the app moves to each replica that has yet to try it; if the log names an unknown command or format, install a later Redis; `deploy --redis volatile` gives the file up")
 
 // bootCache is bootInTurn for a cache that has its volume.
 func (in *Instance) bootCache(ctx context.Context, p *process) error {
@@ -35,6 +35,9 @@ func (in *Instance) bootCache(ctx context.Context, p *process) error {
 	}
 	if loads && wait.Closed(p.cell.Init.Done()) {
 		if p.close(); words.RefuseFile() { // a close waits for the output
+			if tell := in.host.opts.CacheRefused; tell != nil {
+				go tell(in.spec.ID)
+			}
 			return fmt.Errorf("%w; %w", err, ErrCacheFile)
 		}
 	}

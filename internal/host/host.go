@@ -55,6 +55,8 @@ type Options struct {
 	ClusterPort func(netip.AddrPort) bool
 	// BootFailed is told, on a goroutine of its own, of each release that does not come up. It may be nil.
 	BootFailed func(app.ID, app.Release)
+	// CacheRefused is told, on a goroutine of its own, of each boot that ends in ErrCacheFile. It may be nil.
+	CacheRefused func(app.ID)
 	// FetchFiles gets kept files that a stack's wake lacks from other nodes, until its context ends. It may be nil.
 	FetchFiles func(context.Context, app.ID, []kept.File)
 	// OnPrepared is told of EmptyDatabase's folder before any stack copies it. It may be nil.

@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/archive"
 	"tidewell/internal/stack/bundle"
+	"tidewell/internal/stack/giveway"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/preboot"
 	"tidewell/internal/stack/renewal"
@@ -48,6 +49,7 @@ type node struct {
 	builder   *build.Builder
 	files     *standby.Files
 	stacks    *stack.Manager
+	mover     *giveway.Mover
 	schedules *schedule.Scheduler
 	archiver  *archive.Archiver // may be nil
 	calls     *api.API
@@ -139,7 +141,7 @@ func (n *node) hostOptions() host.Options {
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, BootFailed: n.bootFailed, FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
-		SharedDirs: c.Share, AllowedRanges: c.AllowRange, OnPrepared: n.restock,
+		SharedDirs: c.Share, AllowedRanges: c.AllowRange, OnPrepared: n.restock, CacheRefused: n.cacheRefused,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}
 }
@@ -186,6 +188,7 @@ func (n *node) startStacks() (err error) {
 		},
 	})
 	n.metrics.Watch(n.cluster, n.stacks)
+	n.mover = giveway.New(n.stacks, n.logger)
 	n.schedules = schedule.New(n.ctx, n.stacks, n.config.Domain)
 	peer.Handle(peers, inheritLogCall, n.inheritLog)
 	if err := n.newArchiver(); err != nil {

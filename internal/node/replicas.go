@@ -179,6 +179,13 @@ func (n *node) fetchBundle(id app.ID, release app.Release) {
 	}
 }
 
+// cacheRefused is host.Options.CacheRefused.
+func (n *node) cacheRefused(id app.ID) {
+	if wait.On(n.ctx, n.wired) == nil {
+		n.mover.Refused(n.ctx, id)
+	}
+}
+
 // bootFailed is host.Options.BootFailed.
 func (n *node) bootFailed(id app.ID, release app.Release) {
 	if wait.On(n.ctx, n.wired) == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host"
 	"tidewell/internal/stack/epoch"
 )
 
@@ -30,11 +31,17 @@ func (m *Manager) Background(id app.ID) (b app.Background) {
 // OwesWorkersABoot reports whether an epoch here has followed a crash, and nothing in it has asked for the app, as a tunnel does not.
 func (m *Manager) OwesWorkersABoot(id app.ID) bool {
 	s := m.session(id)
-	if s == nil || !s.Before.MayHaveUnseenJobs() {
-		return false
+	return s != nil && s.Before.MayHaveUnseenJobs() && m.Part(id, app.Web).Asked.IsZero()
+}
+
+// Part describes a part of a stack that has an instance here. Otherwise it returns zero.
+func (m *Manager) Part(id app.ID, name app.Part) (status host.PartStatus) {
+	if s := m.session(id); s != nil {
+		if instance := s.Running(); instance != nil {
+			status = instance.Part(name)
+		}
 	}
-	instance := s.Running()
-	return instance == nil || instance.Part(app.Web).Asked.IsZero()
+	return status
 }
 
 // Report puts a scheduled call's result in the app's log and status.

@@ -4,7 +4,6 @@ package known
 var bugs = []bug{
 	{"backups/endless_grants.py", "grant-fails-backup.md", racy},
 	{"backups/neighbour_fails_backups.py", "crowded-node-fails-backups.md", quick},
-	{"cluster/earlier_redis_stays_down.py", "earlier-redis-cannot-replay.md", slow},
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", racy},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", unseen},

@@ -1,6 +1,6 @@
 # After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, with Redis 8.8 on the home and 7.0 on the others, in three runs of three. `193cba1` booted with an empty cache.
 
@@ -8,6 +8,12 @@ Status: open. Rank C.
 
 **Cause.** The file holds the commands that Redis chooses to record, and a home does not give way when a part fails to boot.
 
-**Not fixed.** Nothing is lost, and the error now names `move`. A cure would hand the stack to each other replica once, without passing a damaged file around for ever.
+Since a rewrite [makes a snapshot](../fixed/rewrite-drops-pending-entries.md), a later format of that is enough too.
 
-**Test.** `cluster/earlier_redis_stays_down.py` in `test/known`, expected to fail. A Redis with one command turned off stands in for the earlier version.
+**Fix.** A home whose Redis refuses the file asks the other replicas, every 2 s, whether they have yet to refuse it. It moves the stack to the first that says so, and has the app woken there. A node remembers its refusal for 10 minutes, so a damaged file comes to rest.
+
+**Left.** While only nodes with an earlier Redis are up, the app is down. Booting without the file would lose acknowledged writes.
+
+**Cost.** An app with a damaged file moves twice in 10 minutes while it is asked for.
+
+**Test.** `TestAnAppFindsTheReplicaWhoseRedisLoadsItsFile` in `test/ops`. A Redis with one command turned off stands in for the earlier version.
