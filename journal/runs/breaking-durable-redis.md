@@ -12,7 +12,7 @@ Real nodes on one busy machine, for about 30 minutes, with the fixes written in 
 | [A deploy emptied the cache](../bugs/fixed/durable-switch-empties-cache.md) | No room, or an earlier Redis | It stays volatile, and the deploy fails |
 | By reading: a recovery, or an opened fork, could repeat a call of the last day | The watch outlived the records that may have claimed it | A salvage drops the watch |
 | By reading: a job could be stored ahead of a `sync` that a signal had cut short | Only the database's writes waited for it | The cache's do too |
-| [An earlier Redis cannot replay a later one's file](../bugs/open/earlier-redis-cannot-replay.md) | | The app moves to a node that can |
+| [An earlier Redis cannot replay a later one's file](../bugs/fixed/earlier-redis-cannot-replay.md) | | The app moves to a node that can |
 
 A call that falls due during the upgrade of a lone node from `193cba1` is still missed: nothing says when that release was committed.
 
