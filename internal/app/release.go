@@ -117,3 +117,6 @@ type Schedule struct {
 	Cron string `cbor:"1,keyasint" json:"cron"`
 	Path string `cbor:"2,keyasint" json:"path"`
 }
+
+// PlainDatabaseURL, if set in a release's ImageEnv, leaves the query out of DATABASE_URL.
+const PlainDatabaseURL = "TIDEWELL_PLAIN_DATABASE_URL"

@@ -58,7 +58,7 @@ func TestBuilds(t *testing.T) {
 		"node": aRepositoryIsBuiltAndRebuilt, "python": pythonGetsAnEnvironment, "ruby": rubyGetsItsGems, "go": goIsCompiled,
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
 		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe, "whole": aSiteHasAllItsFiles, "modes": aBuildGetsItsProductionVariables,
-		"scripts": scriptsRunAsInAClone, "git": aCheckoutIsWholeOrRefused,
+		"scripts": scriptsRunAsInAClone, "git": aCheckoutIsWholeOrRefused, "next": aRefreshedPageLastsAsLongAsItsBuild, "tls": nodeTrustsOnlyItsOwnDatabase,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,15 +109,15 @@ func scriptsRunAsInAClone(t *testing.T, c *harness.Cluster, name string) {
 }
 
 func pythonGetsAnEnvironment(t *testing.T, c *harness.Cluster, name string) {
-	dir := harness.Folder(t, map[string]string{"requirements.txt": "./greet-1-py3-none-any.whl\r\n", "Procfile": "\ufeffweb: python main.py\r\n", "main.py": `
+	dir := harness.Folder(t, map[string]string{"requirements.txt": "./asyncpg-1-py3-none-any.whl\r\n", "Procfile": "\ufeffweb: python main.py\r\n", "main.py": `
 import greet, os, wsgiref.simple_server as s
 s.make_server("", int(os.environ["PORT"]), lambda _, start: start("200 OK", []) and [greet.word]).serve_forever()`})
-	file, err := os.Create(filepath.Join(dir, "greet-1-py3-none-any.whl"))
+	file, err := os.Create(filepath.Join(dir, "asyncpg-1-py3-none-any.whl"))
 	require.NoError(t, err)
 	wheel := zip.NewWriter(file)
 	for name, content := range map[string]string{
-		"greet.py": "word = b'hello'", "greet-1.dist-info/METADATA": "Metadata-Version: 2.1\nName: greet\nVersion: 1\n",
-		"greet-1.dist-info/WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n", "greet-1.dist-info/RECORD": "",
+		"greet.py": "word = b'hello'", "asyncpg-1.dist-info/METADATA": "Metadata-Version: 2.1\nName: asyncpg\nVersion: 1\n",
+		"asyncpg-1.dist-info/WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n", "asyncpg-1.dist-info/RECORD": "",
 	} {
 		entry, _ := wheel.Create(name)
 		_, _ = io.WriteString(entry, content)
@@ -126,6 +126,7 @@ s.make_server("", int(os.environ["PORT"]), lambda _, start: start("200 OK", []) 
 	require.NoError(t, file.Close())
 	c.Deploy(name, dir)
 	requireWakesWith(t, c, name, "hello")
+	require.Equal(t, "postgresql://app@127.0.0.1:5432/app", c.Tidewell("run", name, "--", "printenv", "DATABASE_URL"), "asyncpg takes no sslmode as an argument")
 }
 
 func theNodesOwnPackagesStillServe(t *testing.T, c *harness.Cluster, name string) {

@@ -13,4 +13,9 @@ var (
 	rubyShim string
 	//go:embed node_shim.cjs
 	nodeShim string
+	// These two follow it in the same file.
+	//go:embed next_shim.cjs
+	nextShim string
+	//go:embed pg_shim.cjs
+	pgShim string
 )

@@ -64,6 +64,9 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 	}
 	maps.Copy(env, release.ImageEnv)
 	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
+	if release.ImageEnv[app.PlainDatabaseURL] != "" {
+		env["DATABASE_URL"], _, _ = strings.Cut(databaseURL, "?")
+	}
 	maps.Copy(env, release.Env)
 	env["PATH"] = strings.Join(append(slices.Clone(release.Path), env["PATH"]), ":")
 	trustProxy(env)

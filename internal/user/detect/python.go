@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 
+	"tidewell/internal/app"
 	"tidewell/internal/build/plan"
 )
 
@@ -93,6 +94,14 @@ func planPython(f *folder, given Given) App {
 			p.Steps = append(p.Steps, plan.Step{Title: installTitle, Command: "pip install .", Advice: "check pyproject.toml"})
 		}
 	}
+	if matches(`asyncpg\b`, pythonPackages(f)) { // to which SQLAlchemy hands the query as arguments
+		found.Env[app.PlainDatabaseURL] = "1"
+	}
 	startPython(f, &found, given)
 	return found
+}
+
+// pythonPackages returns the project's lists of packages, in lower case.
+func pythonPackages(f *folder) string {
+	return strings.ToLower(f.code(f.glob("*requirements*.txt", "requirements/*", "pyproject.toml", "Pipfile")...))
 }

@@ -75,7 +75,7 @@ const migrateUnlessSQLite = `from django.db import connection; from django.core.
 
 // findPythonApp takes a file that is meant for servers, then an app that some file makes, and only then a factory, whose defaults may be for development.
 func findPythonApp(f *folder) pythonServer {
-	packages := strings.ToLower(f.code(f.glob("*requirements*.txt", "requirements/*", "pyproject.toml", "Pipfile")...))
+	packages := pythonPackages(f)
 	isAsync := matches(`\b(fastapi|starlette|quart|litestar)\b`, packages) && !matches(`\b(flask|bottle)\b`, packages)
 	if object := exportedApp(f.code("wsgi.py")); object != "" && !isAsync {
 		return wsgi("wsgi:" + object)

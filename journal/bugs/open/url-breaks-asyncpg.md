@@ -1,11 +1,13 @@
-# SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable` from it.
+# In an image or a folder that is not built, SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable`.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
-**Found by** a tester, which is a model, at `193cba1` (`database_url_breaks_asyncpg`).
+**Found by** a tester, a model, at `193cba1`.
 
-**How it shows.** The deploy fails with `TypeError: connect() got an unexpected keyword argument 'sslmode'`. SQLAlchemy hands the URL's query to asyncpg as arguments.
+**How it showed.** The deploy fails with `TypeError: connect() got an unexpected keyword argument 'sslmode'`.
 
-**Why it stays.** [Each way to drop the parameter costs other clients more](../../design/extensions.md).
+**Cause.** SQLAlchemy hands the URL's query to asyncpg as arguments.
 
-**Test.** `cluster/url_breaks_asyncpg.py` in `test/known`, expected to fail. The tests do not install SQLAlchemy, so its app hands the URL's query to asyncpg itself, as SQLAlchemy 1.4 does.
+**Fix.** A Python app that is built, and lists asyncpg, gets the URL without its query. For the others nothing reads their packages. To drop it for all would break apps that add `&...` to the documented URL, and [costs other clients a handshake](../../design/extensions.md).
+
+**Test.** `pythonGetsAnEnvironment` in `test/e2e` for the fixed part, with a stand-in for the package. `cluster/url_breaks_asyncpg.py` in `test/known` is expected to fail.

@@ -1,0 +1,61 @@
+// Next.js stores a page that it has refreshed among the release's files, which are read-only.
+// This keeps such pages on the volume, for as long as their build is the one that runs.
+function keepNextPages() {
+  const fs = require("fs");
+  const path = require("path");
+  const HOME = "/data/.next-pages";
+  const isWritable = (name) => {
+    try {
+      fs.accessSync(name, fs.constants.W_OK);
+      return true;
+    } catch {
+      return false;
+    }
+  };
+  const output = [".", path.dirname(process.argv[1] || ".")].map((dir) => dir + "/.next").find((dir) => fs.existsSync(dir + "/BUILD_ID"));
+  if (!output || !fs.existsSync(output + "/server") || isWritable(output + "/server") || !isWritable("/data")) return;
+
+  const server = path.resolve(output, "server");
+  const identity = fs.readFileSync(output + "/BUILD_ID") + " " + fs.statSync(server).mtimeMs; // an app may give all builds one ID
+  const build = require("crypto").createHash("sha256").update(identity).digest("hex").slice(0, 16);
+  const isPage = (name) => typeof name === "string" && name.startsWith(server + "/") && !name.endsWith(".js");
+  const copyOf = (name) => (isPage(name) && isPage(path.normalize(name)) ? path.join(HOME, build, path.relative(server, name)) : "");
+  const exists = fs.existsSync;
+  for (const call of ["link", "rename", "unlink"]) {
+    const plain = fs.promises[call];
+    fs.promises[call] = (...names) => plain(...names.map((name) => copyOf(name) || name));
+  }
+  for (const [api, call] of [[fs, "existsSync"], [fs, "readFileSync"], [fs.promises, "readFile"], [fs.promises, "stat"]]) {
+    const plain = api[call];
+    api[call] = (name, ...rest) => {
+      const copy = copyOf(name);
+      return plain(copy && exists(copy) ? copy : name, ...rest);
+    };
+  }
+
+  const { mkdir, readdir, rename, rm, statfs, writeFile } = fs.promises;
+  const sweep = async () => {
+    for (const other of await readdir(HOME)) if (other !== build) await rm(path.join(HOME, other), { recursive: true });
+  };
+  let swept;
+  fs.promises.mkdir = async (name, ...rest) => (copyOf(name) ? undefined : mkdir(name, ...rest));
+  fs.promises.writeFile = async (name, ...rest) => {
+    const copy = copyOf(name);
+    if (!copy) return writeFile(name, ...rest);
+    // Visitors can ask for any number of pages, which must leave room for the app's data.
+    const disk = statfs && (await statfs("/data"));
+    if (disk && disk.bavail < disk.blocks / 10 && !exists(copy)) throw new Error("/data is too full for another page");
+    const draft = path.join(HOME, build, "draft" + Math.random());
+    await mkdir(path.dirname(copy), { recursive: true });
+    swept = swept || sweep().catch(() => {}); // the next boot tries again
+    try {
+      await writeFile(draft, ...rest);
+      await rename(draft, copy);
+    } catch (error) {
+      fs.unlink(draft, () => {});
+      throw error;
+    }
+  };
+}
+
+keepNextPages();
