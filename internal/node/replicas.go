@@ -153,8 +153,10 @@ func (n *node) supplyReleases(ctx context.Context, id app.ID, to peer.ID) error 
 		if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil {
 			n.logger.Warn("release files are not here to be passed on", "stack", id, "version", release.Version, "error", err)
 		} else if err := n.bundles.CopyTo(ctx, release.Bundle, to); err != nil {
-			n.mendBundle(id, release, checkFailingBundleEvery)
-			return fmt.Errorf("copy the files of version %d: %w", release.Version, err)
+			lost := errors.Is(n.tryToMend(id, release, checkFailingBundleEvery), bundle.ErrMissing)
+			if current, _ := state.Release(); !lost || release.Bundle == current.Bundle {
+				return fmt.Errorf("copy the files of version %d: %w", release.Version, err)
+			}
 		}
 	}
 	return ctx.Err()
@@ -194,6 +196,10 @@ func (n *node) bootFailed(id app.ID, release app.Release) {
 }
 
 func (n *node) mendBundle(id app.ID, release app.Release, maxAge time.Duration) {
+	_ = n.tryToMend(id, release, maxAge) // which has logged it
+}
+
+func (n *node) tryToMend(id app.ID, release app.Release, maxAge time.Duration) error {
 	mended, err := n.bundles.Mend(n.ctx, release.Bundle, n.stacks.Replicas(id), maxAge)
 	if len(mended) > 0 {
 		n.host.Mended(release.Bundle)
@@ -202,6 +208,7 @@ func (n *node) mendBundle(id app.ID, release app.Release, maxAge time.Duration) 
 	if err != nil && n.ctx.Err() == nil {
 		n.logger.Error("release files could not be checked or mended", "stack", id, "version", release.Version, "error", err)
 	}
+	return err
 }
 
 // checkBundles finds the damage that stops no boot. It leaves to the next sweep what it has no time for.

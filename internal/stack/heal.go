@@ -52,5 +52,8 @@ func (m *Manager) WithMachine(id app.ID, use func(*ledger.Machine) error) error 
 // Damaged has the stack's replica here rebuilt from the others.
 func (m *Manager) Damaged(id app.ID, cause error) {
 	m.Logger.Error("replica is damaged and will be rebuilt", "stack", id, "cause", cause)
+	if err := m.dropDamagedPoints(id); err != nil {
+		m.Logger.Warn("damaged points could not be dropped", "stack", id, "err", err)
+	}
 	m.Groups.Damaged(directory.GroupID(id))
 }

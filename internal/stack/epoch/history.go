@@ -131,6 +131,11 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	return &edit, refusal
 }
 
+// ForgetPoints returns once a quorum has dropped them.
+func (e *Epoch) ForgetPoints(ids []uint64) error {
+	return <-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: &ledger.Edit{Forget: ids, Bytes: e.State().History.Bytes}})
+}
+
 func forgetAll(history ledger.History) *ledger.Edit {
 	if len(history.Points) == 0 {
 		return nil

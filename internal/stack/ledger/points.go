@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"log/slog"
 	"slices"
 
 	"tidewell/internal/app"
@@ -66,4 +67,22 @@ func (m *Machine) keptPoints(h History) []Point {
 		return err
 	})
 	return points
+}
+
+// DamagedPoints returns those that neither this replica nor any that answers can read. It reads the volumes in full.
+func (m *Machine) DamagedPoints() (ids []uint64, _ error) {
+	history := m.State().History
+	if err := m.eachVolumeWithPoints(history, func(part app.Part, store *volume.Store) error {
+		damaged, err := store.DamagedPoints()
+		for _, p := range history.Points {
+			if err == nil && slices.Contains(damaged, *p.Volume(part)) {
+				slog.Error("the last copy of a point is damaged", "stack", m.id, "point", p.ID, "label", p.Label, "time", p.Time())
+				ids = append(ids, p.ID)
+			}
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return ids, nil
 }

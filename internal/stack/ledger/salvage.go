@@ -3,6 +3,7 @@ package ledger
 import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/store/volume"
 )
 
 // Salvage implements group.Salvager. The lost records may have spent the images, so none may run
@@ -20,6 +21,22 @@ func (m *Machine) Salvage(index uint64) {
 	state.Watch = Watch{}      // and the lost records may have claimed calls
 	state.Domains = nil        // or given a domain up
 	state.History.Points = m.keptPoints(state.History)
+	m.setState(state)
+	m.dropDamagedPoints(index)
+}
+
+// dropDamagedPoints leaves its failures to the first copy, which meets them again.
+func (m *Machine) dropDamagedPoints(index uint64) {
+	damaged, _ := m.DamagedPoints()
+	if len(damaged) == 0 {
+		return
+	}
+	state := m.State()
+	before := state.History
+	state.editHistory(index, Edit{Forget: damaged, Bytes: before.Bytes})
+	_ = m.eachVolumeWithPoints(before, func(part app.Part, store *volume.Store) error {
+		return store.Retain(index, state.History.volumePoints(part))
+	})
 	m.setState(state)
 }
 

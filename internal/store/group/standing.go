@@ -71,6 +71,25 @@ func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Sta
 	}
 }
 
+// IsLastCopy reports whether the other members all say that they wait for a copy, and there are some.
+func (h *Host) IsLastCopy(ctx context.Context, id ID) (bool, error) {
+	own, got, err := h.askMembers(ctx, id)
+	delete(got, h.opts.Self)
+	return own.Whole() && len(got) > 0 && len(got) == len(own.Members.All())-1 && got.wholeUpTo(0) == 0, err
+}
+
+// askMembers waits only a moment for the answers, this node's among them.
+func (h *Host) askMembers(ctx context.Context, id ID) (own wire.Status, got reports, err error) {
+	s := h.find(id)
+	if s == nil {
+		return own, nil, ErrUnknown
+	}
+	if own, err = s.awaitStatus(); err == nil {
+		got, err = h.surveys.await(ctx, wire.Message{Kind: wire.Ask, Group: string(id), Status: new(own)}, own.Members.All(), repeatInterval, nil)
+	}
+	return own, got, err
+}
+
 // noteMissedMembers keeps the newest members that others name. A replica that missed a move would
 // else count on the vote of one that has left, and never know that it is stranded. The caller holds s.mu.
 func (s *slot) noteMissedMembers(own wal.Members, got reports) {

@@ -173,15 +173,7 @@ func (s *slot) seekVouchers() {
 
 // Awaited returns the nodes that must answer, or be given up, before all the replicas that answer may vote.
 func (h *Host) Awaited(ctx context.Context, id ID) (nodes []peer.ID, _ error) {
-	s := h.find(id)
-	if s == nil {
-		return nil, ErrUnknown
-	}
-	own, err := s.awaitStatus()
-	if err != nil {
-		return nil, err
-	}
-	got, err := h.surveys.await(ctx, wire.Message{Kind: wire.Ask, Group: string(id), Status: &own}, own.Members.All(), repeatInterval, nil)
+	_, got, err := h.askMembers(ctx, id)
 	for _, status := range got {
 		nodes = append(nodes, status.Awaits...)
 	}

@@ -98,10 +98,10 @@ func (s *Store) reread(ctx context.Context, number, block uint64, dst []byte) er
 	if len(damaged) == 0 {
 		return err
 	}
-	return s.heal(ctx, number, block, p, dst, func(st *state) (bool, error) {
+	return s.report(s.heal(ctx, number, block, p, dst, func(st *state) (bool, error) {
 		now, err := st.find(BlockID{Inode: number, Block: block})
 		return now == p, err
-	})
+	}))
 }
 
 // heal fills dst with another replica's copy of the damaged block at p, and
@@ -111,7 +111,7 @@ func (s *Store) heal(ctx context.Context, number, block uint64, p cow.Pointer, d
 	if ctx.Err() != nil {
 		return ctx.Err()
 	} else if err != nil {
-		return s.report(fmt.Errorf("heal block %d of inode %d in %s: %w: %w", block, number, s.dir, ErrCorrupt, err))
+		return fmt.Errorf("heal block %d of inode %d in %s: %w: %w", block, number, s.dir, ErrCorrupt, err)
 	}
 	copy(dst, good)
 	slog.Warn("healed a damaged volume block from another replica", "dir", s.dir, "inode", number, "block", block)

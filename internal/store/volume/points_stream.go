@@ -24,7 +24,7 @@ func (s *Snapshot) hasHistory() bool { return len(s.points) > 0 || s.state.Rewou
 // of returns a view of one of the snapshot's points, under the same pin.
 func (s *Snapshot) of(p point) *Snapshot {
 	p.Summary.Rewound = 0
-	return &Snapshot{store: s.store, state: newState(s.state.file, p.Summary), pin: s.pin}
+	return &Snapshot{store: s.store, state: newState(s.state.file, p.Summary), pin: s.pin, missing: s.missing}
 }
 
 // writeHistory streams all after since.

@@ -46,6 +46,8 @@ type Snapshot struct {
 
 	points []point
 	slots  cow.Set // of the state, without the points
+
+	missing map[cow.Pointer]error // if set, keeps the blocks that could not be healed, since each try takes seconds
 }
 
 // Snapshot pins the present state and the points; Apply may go on while it is streamed.
@@ -213,7 +215,14 @@ func (s *Snapshot) readBlocks(ctx context.Context, number, first uint64, pointer
 	}
 	for j := 0; j < len(damaged) && err == nil; j++ {
 		i := damaged[j]
-		err = s.store.heal(ctx, number, first+uint64(i), pointers[i], dst[i*blockBytes:][:blockBytes], s.stillPinned)
+		if err = s.missing[pointers[i]]; err == nil {
+			err = s.store.heal(ctx, number, first+uint64(i), pointers[i], dst[i*blockBytes:][:blockBytes], s.stillPinned)
+		}
+		if s.missing != nil {
+			s.missing[pointers[i]] = err
+		} else {
+			err = s.store.report(err)
+		}
 	}
 	return err
 }
