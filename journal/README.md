@@ -172,7 +172,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [damaged-point-stops-copies](bugs/open/damaged-point-stops-copies.md) | A | A bad block in an old point keeps a last replica from being copied or recovered. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
@@ -260,6 +259,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [copied-database-gets-journal](bugs/fixed/copied-database-gets-journal.md) | A | A deploy put a developer's SQLite journal beside the live database. | fixed |
 | [crash-loses-sidekiq-job](bugs/fixed/crash-loses-sidekiq-job.md) | A | A crash loses the job that Sidekiq is running. | closed |
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
+| [damaged-point-stops-copies](bugs/fixed/damaged-point-stops-copies.md) | A | A bad block in an old point kept a last replica from being copied or recovered. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |

@@ -8,7 +8,7 @@ Found by the tester of quorums, a model, as `old_point_condemns_present`.
 
 **Cause.** A damaged replica waited for a better copy whenever its group had another member, even a learner that it was itself filling.
 
-**Fix.** The only voter is reloaded instead. [The copy failed for longer.](../open/damaged-point-stops-copies.md)
+**Fix.** The only voter is reloaded instead. [The copy failed for longer.](../fixed/damaged-point-stops-copies.md)
 
 **Cost.** Each failed copy interrupts the app.
 
