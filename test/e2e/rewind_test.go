@@ -56,9 +56,11 @@ func rewindAndUndo(t *testing.T, c *harness.Cluster, name string) {
 	_, undo, _ := strings.Cut(c.Tidewell("rewind", name, "--to", "all well", "--yes"), "To undo that: tidewell ")
 	require.Equal(t, []string{"old", "old", "old", "old"}, words())
 	require.Equal(t, "0", c.Tidewell("redis", name, "dbsize"))
+	c.Tidewell("redis", name, "set", "abandoned", "1")
 	c.Tidewell(strings.Fields(undo + " --yes --keep-env")...)
 	require.Equal(t, []string{"new", "new", "old", "new"}, words())
-	require.Equal(t, "0", c.Tidewell("redis", name, "dbsize"))
+	require.Equal(t, "4", c.Tidewell("redis", name, "dbsize"))
+	require.Equal(t, "a\nb", c.Tidewell("redis", name, "lrange", "queue:mail", "0", "9"))
 	require.Equal(t, []string{"mark all well", "before deploy", "before rewind", "after rewind", "before rewind", "after rewind"}, pointsOf(t, c, name))
 }
 

@@ -57,7 +57,7 @@ func (a *API) previewRewind(w http.ResponseWriter, call stackCall) error {
 	if err != nil {
 		return err
 	}
-	preview := client.RewindPreview{Point: describePoint(point)}
+	preview := client.RewindPreview{Point: describePoint(point), UndoHasCache: state.RewindKeepsCache()}
 	current, _ := state.Release()
 	earlier, _ := state.FindRelease(point.Version)
 	preview.Variables = changedNames(current.Env, earlier.Env)

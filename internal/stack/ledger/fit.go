@@ -95,7 +95,7 @@ func (m *Machine) sumPoints(s State, points []Point, room Room) ([]int64, error)
 	return totals, m.eachVolumeWithPoints(s.History, func(part app.Part, store *volume.Store) error {
 		var indexes []uint64
 		for _, p := range points {
-			indexes = append(indexes, *p.Volume(part))
+			indexes = append(indexes, s.History.volumePoint(p, part))
 		}
 		sums, err := store.SumPoints(indexes)
 		for i, sum := range sums {

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 )
 
 // ErrNoPoint means that the history has none by that name, or none that old.
 var ErrNoPoint = errors.New("no such point")
 
-// PointParts are those whose volumes a point holds. A cache never goes back.
+// PointParts are those whose volumes every point holds. For the cache's, see History.WithCache.
 var PointParts = []app.Part{app.Web, app.DB}
 
 // Point is the database, the files and the release at one index of the log, which is its ID.
@@ -33,8 +34,11 @@ func (p Point) Time() time.Time { return time.UnixMilli(p.UnixMS).UTC() }
 
 // Volume points to what a part's volume calls the point.
 func (p *Point) Volume(part app.Part) *uint64 {
-	if part == app.DB {
+	switch part {
+	case app.DB:
 		return &p.DB
+	case app.Cache:
+		return new(uint64)
 	}
 	return &p.Data
 }
@@ -47,6 +51,8 @@ type History struct {
 	// Bytes is about what the points took beyond the present, at the last Edit.
 	Bytes   int64   `cbor:"3,keyasint,omitempty" level:"5"`
 	Squeeze Squeeze `cbor:"4,keyasint,omitzero" level:"5"`
+	// WithCache has the IDs of the points that hold a durable cache too: the ways back from rewinds.
+	WithCache []uint64 `cbor:"30,keyasint,omitempty" level:"6"`
 }
 
 // Squeeze tells the owner when points last went for lack of room, and the latest label that has gone that way.
@@ -132,10 +138,21 @@ func (s State) DiffersFromNewestPoint() bool {
 	return p.Version != release.Version || p.Data != s.DataWritten || p.DB != s.DBWritten
 }
 
+// volumePoint is Point.Volume for any durable part.
+func (h History) volumePoint(p Point, part app.Part) uint64 {
+	if part == app.Cache && slices.Contains(h.WithCache, p.ID) {
+		return p.ID
+	}
+	return *p.Volume(part)
+}
+
+// RewindKeepsCache reports whether the way back from a rewind would have the cache.
+func (s State) RewindKeepsCache() bool { return s.DurableCache && s.Level >= format.Six }
+
 // volumePoints lists those that a part's volume must keep, in order.
 func (h History) volumePoints(part app.Part) (indexes []uint64) {
 	for _, p := range h.Points {
-		if index := *p.Volume(part); index != 0 {
+		if index := h.volumePoint(p, part); index != 0 {
 			indexes = append(indexes, index)
 		}
 	}
@@ -145,6 +162,7 @@ func (h History) volumePoints(part app.Part) (indexes []uint64) {
 
 func (s *State) editHistory(index uint64, edit Edit) {
 	points := slices.DeleteFunc(slices.Clone(s.History.Points), func(p Point) bool { return slices.Contains(edit.Forget, p.ID) })
+	withCache := slices.DeleteFunc(slices.Clone(s.History.WithCache), func(id uint64) bool { return slices.Contains(edit.Forget, id) })
 	if p, newest := edit.Add, s.History.Newest(); p.Cause != "" {
 		release, _ := s.Release()
 		p.ID, p.Version = index, release.Version
@@ -155,7 +173,11 @@ func (s *State) editHistory(index uint64, edit Edit) {
 			*p.Volume(part) = *s.written(part)
 		}
 		points = append(points, p)
+		if p.Cause == app.BeforeRewind && s.RewindKeepsCache() {
+			withCache, s.CacheWritten = append(withCache, index), index
+		}
 	}
+	s.History.WithCache = withCache
 	s.History.Points, s.History.Bytes, s.History.Squeeze = points, edit.Bytes, cmp.Or(edit.Squeeze, s.History.Squeeze)
 	s.keepReleases(s.AllReleases())
 }
@@ -187,5 +209,7 @@ func (s *State) rewind(index uint64, r Rewind) {
 	}
 	p.ID, p.UnixMS, p.Cause, p.Label, p.Version = index, r.UnixMS, app.AfterRewind, "", s.Releases[len(s.Releases)-1].Version
 	s.History.Points = append(slices.Clip(s.History.Points), p)
-	s.DurableCache = false
+	if s.DurableCache = slices.Contains(s.History.WithCache, r.To); s.DurableCache {
+		s.CacheWritten = index
+	}
 }

@@ -12,8 +12,9 @@ import (
 // followHistory has the volumes keep the points that next names, or go back if the record rewinds.
 // It opens none that has nothing to do.
 func (m *Machine) followHistory(index uint64, record Record, next *State) error {
-	before, target := m.State().History, next.History.Newest()
-	for _, part := range PointParts {
+	before := m.State().History
+	target, _ := before.Find(app.Moment{ID: record.Rewind.To})
+	for _, part := range app.Durable {
 		keep, rewinds := next.History.volumePoints(part), record.Rewinds() && *next.written(part) == index
 		if !rewinds && slices.Equal(keep, before.volumePoints(part)) {
 			continue
@@ -23,7 +24,7 @@ func (m *Machine) followHistory(index uint64, record Record, next *State) error 
 			return err
 		}
 		if rewinds {
-			err = store.Rewind(index, *target.Volume(part))
+			err = store.Rewind(index, before.volumePoint(target, part))
 			failpoint.Hit("rewind.applied." + string(part))
 		} else {
 			err = store.Retain(index, keep)
@@ -41,7 +42,7 @@ func (m *Machine) followHistory(index uint64, record Record, next *State) error 
 }
 
 func (m *Machine) eachVolumeWithPoints(h History, do func(app.Part, *volume.Store) error) error {
-	for _, part := range PointParts {
+	for _, part := range app.Durable {
 		if len(h.volumePoints(part)) == 0 {
 			continue
 		}
@@ -62,7 +63,10 @@ func (m *Machine) keptPoints(h History) []Point {
 	_ = m.eachVolumeWithPoints(h, func(part app.Part, store *volume.Store) error { // a failure comes again at its first use
 		kept, err := store.Points()
 		if err == nil {
-			points = slices.DeleteFunc(points, func(p Point) bool { return *p.Volume(part) != 0 && !slices.Contains(kept, *p.Volume(part)) })
+			points = slices.DeleteFunc(points, func(p Point) bool {
+				index := h.volumePoint(p, part)
+				return index != 0 && !slices.Contains(kept, index)
+			})
 		}
 		return err
 	})
@@ -75,7 +79,7 @@ func (m *Machine) DamagedPoints() (ids []uint64, _ error) {
 	if err := m.eachVolumeWithPoints(history, func(part app.Part, store *volume.Store) error {
 		damaged, err := store.DamagedPoints()
 		for _, p := range history.Points {
-			if err == nil && slices.Contains(damaged, *p.Volume(part)) {
+			if err == nil && slices.Contains(damaged, history.volumePoint(p, part)) {
 				slog.Error("the last copy of a point is damaged", "stack", m.id, "point", p.ID, "label", p.Label, "time", p.Time())
 				ids = append(ids, p.ID)
 			}

@@ -75,7 +75,7 @@ type Record struct {
 	Origin Origin `cbor:"80,keyasint,omitzero" level:"5"`
 }
 
-// Rewind takes the volumes back to a point, and leaves the cache's file stale.
+// Rewind takes the volumes back to a point, and leaves the cache's file stale unless the point has one.
 type Rewind struct {
 	To     uint64 `cbor:"1,keyasint,omitempty" level:"5"`
 	UnixMS int64  `cbor:"2,keyasint,omitempty" level:"5"`

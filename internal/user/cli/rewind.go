@@ -52,8 +52,13 @@ func (v *rewindVerb) describe(preview client.RewindPreview) string {
 	if len(preview.Variables) > 0 && !v.KeepEnv {
 		text += fmt.Sprintf("These variables go back too, unless you add --keep-env: %s.\n", strings.Join(preview.Variables, ", "))
 	}
-	if preview.Uncounted != "" {
-		return text + "It empties the cache for good, with any queued jobs. They could not be counted: " + preview.Uncounted
+	if preview.UndoHasCache {
+		text += "It takes the present cache away, until you undo it."
+	} else {
+		text += "It empties the cache for good."
 	}
-	return text + fmt.Sprintf("It empties the cache for good. Queued jobs of BullMQ and Sidekiq that this drops: %d.", preview.QueuedJobs)
+	if preview.Uncounted != "" {
+		return text + " Its queued jobs could not be counted: " + preview.Uncounted
+	}
+	return text + fmt.Sprintf(" Queued jobs of BullMQ and Sidekiq that this drops: %d.", preview.QueuedJobs)
 }

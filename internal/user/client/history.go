@@ -52,6 +52,8 @@ type RewindPreview struct {
 	// QueuedJobs counts BullMQ's and Sidekiq's, unless Uncounted says why not.
 	QueuedJobs int64  `json:"queued_jobs"`
 	Uncounted  string `json:"uncounted,omitempty"`
+	// UndoHasCache says that the way back would bring the cache back too.
+	UndoHasCache bool `json:"undo_has_cache,omitempty"`
 }
 
 // PreviewRewind finds a point as app.ParseMoment reads it. It wakes the cache.
