@@ -306,6 +306,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [twin-deploy-claims-success](bugs/fixed/twin-deploy-claims-success.md) | A | An `env set` that was lost with its node reported success, because another got its version. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [undecided-verb-repeated](bugs/fixed/undecided-verb-repeated.md) | A | A rewind whose outcome was unknown could be run twice | fixed |
+| [undo-lacks-durable-cache](bugs/fixed/undo-lacks-durable-cache.md) | A | Undoing a rewind did not bring back a durable cache's jobs. | fixed |
 | [volume-in-tmp-is-memory](bugs/fixed/volume-in-tmp-is-memory.md) | A | An image's `VOLUME` beneath `/tmp` was memory, so a boot emptied it. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
