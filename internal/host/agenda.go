@@ -16,6 +16,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/damage"
+	"tidewell/internal/host/cacheconn"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
@@ -27,6 +28,8 @@ const (
 	maxWishes                      = 1000
 	// shortestSleep is the least that a sleep is worth. It is well within the life of a job's lock.
 	shortestSleep = 10 * time.Second
+	// failedSleep is how long an app sleeps that has work left and does not boot.
+	failedSleep = time.Hour
 	// queuesTimeout is ample for a scan of a full cache.
 	queuesTimeout = 20 * time.Second
 )
@@ -95,6 +98,10 @@ func (in *Instance) CountJobs(ctx context.Context) (int64, error) {
 func (in *Instance) cacheDialer(ctx context.Context) (func(context.Context) (net.Conn, error), error) {
 	cache, err := in.ensure(ctx, app.Cache)
 	return func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, err
+}
+
+func (in *Instance) cacheAccess(dial cacheconn.Dial) cacheconn.Access {
+	return cacheconn.Access{Dial: dial, User: service.RedisReader, Password: in.readerPassword()}
 }
 
 // readerPassword is the same on every node that may wake the cache. An ID has a random part, and the app is not told it.
@@ -181,12 +188,16 @@ func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	a, soon := in.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
 	in.mu.Lock()
 	in.wishes = a.wishes
+	hasWorkers := len(in.release.Workers) > 0
 	in.mu.Unlock()
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
 		a.wakes = append(a.wakes, soon)
 	}
 	if !earlier.IsZero() && in.wakeStands(earlier, web, a.wishesRead) {
 		a.wakes = append(a.wakes, earlier)
+	}
+	if missed := !earlier.IsZero() && time.Until(earlier) <= 0; web.Failure != "" && (missed || hasWorkers) {
+		a.wakes = append(a.wakes, time.Now().Add(failedSleep))
 	}
 	if len(a.wakes) == 0 {
 		return time.Time{}
@@ -208,7 +219,7 @@ func (in *Instance) wakeStands(at time.Time, web PartStatus, wishesRead bool) bo
 		hadFile := at.Sub(time.UnixMilli(in.spec.Sealed.WishedWakeMilli)).Abs() < time.Second // so it needs no time to ask again
 		hasSpoken := hasRun || hadFile && web.State == app.Awake
 		return !hasSpoken || web.Origin != FromImage || !wishesRead || stopping
-	case web.State == app.Stopped && !web.Asked.IsZero(): // it has failed, and would be woken for ever
+	case web.State == app.Stopped && !web.Asked.IsZero(): // it has failed, and is not woken again so soon
 		return false
 	}
 	return !hasRun || !in.hadTimeSince(at)

@@ -8,9 +8,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"tidewell/internal/host/aof"
-	"tidewell/internal/host/cacheconn"
 	"tidewell/internal/host/sandbox"
-	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -42,7 +40,7 @@ func (p *process) boundReplay() {
 	defer cancel()
 	debt := p.firstDebt()
 	for wait.For(ctx, replayStep) {
-		err := cacheconn.Use(ctx, p.dialUnlessFrozen, service.RedisReader, p.in.readerPassword(), func(cache *redis.Client) error {
+		err := p.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
 			return p.followDebt(ctx, &debt, cache.WithTimeout(-1)) // one command can keep it busy for long
 		})
 		if ctx.Err() == nil { // Redis's own rewrites remain

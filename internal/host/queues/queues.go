@@ -23,9 +23,9 @@ const (
 	stalledFor = 2 * time.Minute
 	// bullTicks is how many points of a delayed job's score make a millisecond.
 	bullTicks = 4096
-	// scanStep is how many keys Redis looks at in one call.
-	scanStep = 10_000
 )
+
+var bullQueues = family{prefixes: "*:*:", anchor: "meta", kind: "hash", signs: []string{"wait", "active", "delayed", "prioritized"}}
 
 // Outlook is what the queues hold.
 type Outlook struct {
@@ -52,10 +52,14 @@ type reader struct {
 // Read looks at the queues. With an error it returns what it had found.
 // If the cache does not know the user, as one that an earlier release booted, the default user reads.
 func Read(ctx context.Context, dial cacheconn.Dial, user, password string, workers Workers) (Outlook, error) {
-	r := reader{workers: workers, Client: cacheconn.Open(dial, user, password)}
-	defer r.Close()
-	err := cmp.Or(r.sidekiq(ctx), eachBullQueue(ctx, r.Client, func(queue string) error { return r.bullQueue(ctx, queue) }), ctx.Err())
-	return r.Outlook, err
+	r := reader{workers: workers}
+	err := eachDatabase(ctx, cacheconn.Access{Dial: dial, User: user, Password: password}, func(cache *redis.Client) error {
+		r.Client = cache
+		return cmp.Or(
+			eachSidekiq(ctx, cache, func(namespace string) error { return r.sidekiq(ctx, namespace) }),
+			bullQueues.each(ctx, cache, func(queue string) error { return r.bullQueue(ctx, queue) }))
+	})
+	return r.Outlook, cmp.Or(ctx.Err(), err)
 }
 
 // failed leaves out Redis's answer for a key of the app's own, which only has a queue's name.
@@ -92,17 +96,6 @@ func (r *reader) noteJob(dueUnixMilli float64) {
 	}
 }
 
-// eachBullQueue finds queues under any prefix, and visits the start of their keys.
-func eachBullQueue(ctx context.Context, cache *redis.Client, visit func(queue string) error) error {
-	metas := cache.ScanType(ctx, 0, "*:*:meta", scanStep, "hash").Iterator()
-	for meta := range metas.Vals(ctx) {
-		if err := visit(strings.TrimSuffix(meta, "meta")); err != nil {
-			return err
-		}
-	}
-	return metas.Err()
-}
-
 // bullQueue reads in the order that jobs move, so that none slips between two reads.
 // A repeating job is a delayed one that adds its successor.
 func (r *reader) bullQueue(ctx context.Context, queue string) error {
@@ -120,6 +113,9 @@ func (r *reader) bullQueue(ctx context.Context, queue string) error {
 	for _, id := range waiting { // its worker may be starting, or between two jobs
 		added, _ := r.HGet(ctx, queue+id, "timestamp").Float64()
 		r.noteJob(max(added, moved))
+	}
+	if limited := r.PTTL(ctx, queue+"limiter").Val(); limited > 0 && len(waiting) > 0 {
+		r.noteJob(float64(time.Now().Add(limited).UnixMilli()))
 	}
 	// A job without a lock has just ended, or its worker has died.
 	if slices.ContainsFunc(active, func(id string) bool {

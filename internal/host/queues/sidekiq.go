@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 const (
@@ -22,6 +24,22 @@ const (
 	sidekiqSilent = "Sidekiq has not reported yet"
 )
 
+// eachSidekiq visits the start of Sidekiq's keys without a namespace, and then each namespace.
+func eachSidekiq(ctx context.Context, cache *redis.Client, visit func(namespace string) error) error {
+	seen := map[string]bool{}
+	once := func(namespace string) error {
+		if seen[namespace] {
+			return nil
+		}
+		seen[namespace] = true
+		return visit(namespace)
+	}
+	signs := []string{"schedule", "retry", "stat:processed"}
+	return cmp.Or(visit(""), // the first set is missing until a job is queued, and the second just after a wake
+		family{prefixes: "*:", anchor: queueNames, kind: "set", signs: append(signs, "processes")}.each(ctx, cache, once),
+		family{prefixes: "*:", anchor: "processes", kind: "set", signs: signs}.each(ctx, cache, once))
+}
+
 // heartbeat is what a Sidekiq process last said of itself. It is all zeros once it has expired.
 type heartbeat struct {
 	busy        int
@@ -30,10 +48,10 @@ type heartbeat struct {
 	PID         int
 }
 
-func (r *reader) heartbeats(ctx context.Context) (all []heartbeat, _ error) {
-	names, err := r.SMembers(ctx, "processes").Result()
+func (r *reader) heartbeats(ctx context.Context, namespace string) (all []heartbeat, _ error) {
+	names, err := r.SMembers(ctx, namespace+"processes").Result()
 	for _, name := range names {
-		fields := r.HGetAll(ctx, name).Val()
+		fields := r.HGetAll(ctx, namespace+name).Val()
 		h := heartbeat{quiet: fields["quiet"] == "true"}
 		h.busy, _ = strconv.Atoi(fields["busy"])
 		h.Concurrency, _ = strconv.Atoi(fields["concurrency"]) // in info before Sidekiq 8.1.2
@@ -44,13 +62,15 @@ func (r *reader) heartbeats(ctx context.Context) (all []heartbeat, _ error) {
 }
 
 // sidekiqQueues takes in the newest job of each queue.
-func (r *reader) sidekiqQueues(ctx context.Context) error {
-	names, err := r.SRandMemberN(ctx, queueNames, maxQueues).Result()
+func (r *reader) sidekiqQueues(ctx context.Context, namespace string) error {
+	names, err := r.SRandMemberN(ctx, namespace+queueNames, maxQueues).Result()
 	for _, name := range names {
 		var newest struct {
 			EnqueuedAt float64 `json:"enqueued_at"`
 		}
-		if json.Unmarshal([]byte(r.LIndex(ctx, "queue:"+name, 0).Val()), &newest) == nil && newest.EnqueuedAt > 0 {
+		if job, err := r.LIndex(ctx, namespace+"queue:"+name, 0).Bytes(); failed(err) != nil {
+			r.noteJob(float64(r.workers.Since.UnixMilli())) // it may be too large to read, and workers that are starting have yet to take it
+		} else if json.Unmarshal(job, &newest) == nil && newest.EnqueuedAt > 0 {
 			if newest.EnqueuedAt < 1e11 { // in seconds before Sidekiq 8
 				newest.EnqueuedAt *= 1000
 			}
@@ -62,14 +82,14 @@ func (r *reader) sidekiqQueues(ctx context.Context) error {
 
 // sidekiq counts its threads that do not wait for a job, since its own count is as old as its last heartbeat.
 // That one counts too: a client whose process is not known can pass for a thread that waits.
-func (r *reader) sidekiq(ctx context.Context) error {
+func (r *reader) sidekiq(ctx context.Context, namespace string) error {
 	const perMilli = 0.001
 	// In the order that jobs move, so that none slips between two reads.
-	if err := cmp.Or(r.noteDue(ctx, "schedule", perMilli), r.noteDue(ctx, "retry", perMilli), r.sidekiqQueues(ctx)); err != nil {
+	if err := cmp.Or(r.noteDue(ctx, namespace+"schedule", perMilli), r.noteDue(ctx, namespace+"retry", perMilli), r.sidekiqQueues(ctx, namespace)); err != nil {
 		return err
 	}
-	processes, err := r.heartbeats(ctx)
-	if err != nil || len(processes) == 0 && r.Exists(ctx, queueNames).Val() == 0 {
+	processes, err := r.heartbeats(ctx, namespace)
+	if err != nil || len(processes) == 0 && r.Exists(ctx, namespace+queueNames).Val() == 0 {
 		return err
 	}
 	threads, reported := 0, 0

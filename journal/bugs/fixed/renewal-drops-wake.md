@@ -30,4 +30,4 @@ A mark in the seal for an inherited wake would be exact in the second case, but 
 
 **Cost.** A sleep on order within seconds of a wake may bring one needless wake. For a `wake-at` that was removed, [such a mark now prevents it](wake-not-taken-back.md).
 
-**Left.** A wake that has passed is dropped if the app has failed, or it would be woken for ever.
+A wake that passes while the app fails to boot [comes again an hour later](jobs-without-wake.md).
