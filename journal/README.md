@@ -205,6 +205,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [redis-timeout-counts-sleep](bugs/open/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | open |
 | [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
+| [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for sidekiq-cron, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
@@ -582,12 +583,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
+| [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
+| [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
