@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +52,36 @@ func TestTimersRunWhileRequestsWaitForTheCalledDatabase(t *testing.T) {
 	close(verdict)
 	<-ready
 	require.Equal(t, "undefined", s.eval("typeof kept.n"), "an app with dead connections gets no request")
+}
+
+// A timer that fell due in the sleep asks the database, on a connection from before it or on a new one.
+func TestADueTimersQueriesEndBeforeTheFirstRequest(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`kept.ask = (db, kind, text) => new Promise(done => {
+			const head = Buffer.from(kind + "size");
+			head.writeInt32BE(text.length + 4, kind.length);
+			db.removeAllListeners("data").on("data", d => d.includes("Z\0\0\0\x05I") && done(db)).write(Buffer.concat([head, Buffer.from(text)]));
+		});
+		kept.connect = () => kept.ask(require("net").connect(5432, "127.0.0.1"), "", "\0\x03\0\0user\0app\0\0")`)
+	for _, early := range []string{"null", "kept.connect()"} {
+		s.eval(`Promise.resolve(` + early + `).then(early => {
+			const offsets = () => require("fs").readFileSync("/proc/self/timens_offsets", "utf8"), before = offsets();
+			kept.value = "stale";
+			const timer = setInterval(async () => {
+				if (offsets() === before) return;
+				clearInterval(timer);
+				const db = early ?? await kept.connect();
+				for (const sql of ["SELECT pg_sleep(0.05)", "CREATE TABLE t (); DROP TABLE t"]) await kept.ask(db, "Q", sql + "\0");
+				kept.value = "fresh";
+			}, 5);
+		})`)
+		s.seal()
+		s.restart()
+		began := time.Now()
+		if value := s.eval("kept.value"); time.Since(began) < catchUpLimit {
+			require.Equal(t, "fresh", value, early)
+		}
+		eventually(t, "the queries end", func() bool { return s.eval("kept.value") == "fresh" })
+	}
 }

@@ -309,5 +309,9 @@ func (s *start) awaitCalled(ctx context.Context, r *rebuild, called []app.Part) 
 			lost = fmt.Errorf("its connections to %s were lost", name)
 		}
 	}
+	if s.name == app.Web && lost == nil {
+		isOwed := func() bool { return s.in.serversOweAnswer(r.proc.net.links) }
+		_ = s.trace.time("queries", func() error { r.restored.AwaitAnswers(ctx, isOwed); return nil })
+	}
 	return lost
 }

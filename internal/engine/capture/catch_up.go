@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,7 +36,10 @@ func generations(saved *tree, arrivals []*arrival) (groups [][]*arrival) {
 const enoughQuietLooks = 10
 
 // restWatch waits for some processes to catch up.
-type restWatch struct{ quietLooks int }
+type restWatch struct {
+	quietLooks int
+	isOwed     func() bool // whether another program is at work on an answer to them; may be nil
+}
 
 // haveCaughtUp reports whether all that are waited for are at rest at one moment.
 // A thread that wakes another and then rests shows in the CPU time.
@@ -51,6 +53,10 @@ func (w *restWatch) haveCaughtUp(arrivals []*arrival) bool {
 		} else if a.cpu(userTime)-a.cpuWhenLed < catchUpCPU {
 			used[a] = a.cpu(exactTime)
 		}
+	}
+	if w.isOwed != nil && w.isOwed() {
+		w.quietLooks = 0
+		return false
 	}
 	for a := range used {
 		if !a.rests() {
@@ -88,18 +94,11 @@ func (a *arrival) rests() bool {
 	return at < 0
 }
 
-// isAtWork is true of a thread that waits for a processor, a disk, the pager or a volume. The last two sleep as an idle one does.
 func (a *arrival) isAtWork(tid int) bool {
-	task := "task/" + strconv.Itoa(tid)
-	stat, err := proc.Read(a.pid, task+"/stat")
-	state := stat[strings.LastIndexByte(stat, ')')+1:]
-	if err != nil || strings.HasPrefix(state, " Z") {
-		return false
-	} else if !strings.HasPrefix(state, " S") {
-		return true
-	}
-	where, _ := proc.Read(a.pid, task+"/wchan")
-	return where == "handle_userfault" || where == "request_wait_answer" || where == "0" // the last has not left its processor yet
+	return proc.IsAtWork(func(file string) string {
+		text, _ := proc.Read(a.pid, "task/"+strconv.Itoa(tid)+"/"+file) // none if it is gone
+		return text
+	})
 }
 
 // AwaitCatchUp follows Resume. It returns once the timers that fell due in the sleep have run, or have had their time.
@@ -107,5 +106,15 @@ func (r *Restored) AwaitCatchUp(ctx context.Context) {
 	select {
 	case <-r.catchingUp.Done():
 	case <-ctx.Done():
+	}
+}
+
+// AwaitAnswers follows AwaitCatchUp. It returns once the tree rests while no answer is owed to it.
+func (r *Restored) AwaitAnswers(ctx context.Context, isOwed func() bool) {
+	deadline, _ := r.catchingUp.Deadline()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	watch := restWatch{isOwed: isOwed}
+	for pause := newBackoff(ctx, r.init); !watch.haveCaughtUp(r.resumed) && pause.wait() == nil; {
 	}
 }

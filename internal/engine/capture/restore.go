@@ -65,6 +65,7 @@ type Restored struct {
 	usher     usher
 	launched  sync.Once // ends with the workspace closed
 
+	resumed      []*arrival // copies, which the usher does not change
 	catchUpLimit time.Duration
 	catchingUp   context.Context // from Resume until the tree has caught up
 }
@@ -148,6 +149,9 @@ func (r *Restored) Resume() {
 	}
 	r.launched.Do(func() {
 		r.pager.Resumed()
+		for _, a := range r.usher.arrivals {
+			r.resumed = append(r.resumed, &arrival{pid: a.pid, isReserve: a.isReserve, isLed: true, cpuWhenLed: a.cpu(userTime)})
+		}
 		for _, p := range slices.Backward(r.program.tree.Processes) {
 			if !p.Zombie {
 				r.program.gates[p.PID].open(&r.program.Table)

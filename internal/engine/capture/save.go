@@ -173,9 +173,10 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	// Running a thread writes to its rseq area, so pages are scanned afterwards.
 	var plan *pager.Plan
 	var collections map[int]uint64
+	var timeouts map[int][2]uint64
 	err = s.onTracer(s.queryThreads)
 	if err == nil {
-		collections = s.findLastGoCollections(earlier)
+		collections, timeouts = s.findLastGoCollections(earlier), s.findPostgresTimeouts(earlier)
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
 		}
@@ -191,7 +192,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	}
 	s.stampClocks(earlier)
 	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.PollsSlept = collections, s.pollsSlept()
-	s.tree.Descriptors.ParentThreads = s.parentThreads()
+	s.tree.Descriptors.ParentThreads, s.tree.Descriptors.PostgresTimeouts = s.parentThreads(), timeouts
 	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })

@@ -165,3 +165,27 @@ func TestPostgresSurvivesCycles(t *testing.T) {
 	require.NoError(t, err)
 	db.tool(t, "pg_amcheck", "--install-missing", "--heapallindexed")
 }
+
+// An alarm makes PostgreSQL act on every deadline that has passed by the wall clock.
+func TestAHiddenSleepCountsForNoTimeoutOfPostgres(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	db := bootPostgres(t)
+	conn, began := db.connect(t), time.Now()
+	_, err := conn.Exec(t.Context(), fmt.Sprint("SET idle_session_timeout = ", timeout.Milliseconds()))
+	require.NoError(t, err)
+	for range 2 {
+		db.Sleep()
+		time.Sleep(timeout) // the passing of time is what is tested
+		opts := db.RestoreOptions()
+		opts.HideSleep = true
+		db.WakeWith(opts)
+	}
+	_, err = db.connect(t).Exec(t.Context(), fmt.Sprintf("COPY (SELECT) TO PROGRAM 'kill -ALRM %d; cat'", conn.PgConn().PID()))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = conn.WaitForNotification(ctx)
+	require.ErrorContains(t, err, "idle-session timeout")
+	require.GreaterOrEqual(t, time.Since(began), 3*timeout)
+}

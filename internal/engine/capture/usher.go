@@ -117,6 +117,7 @@ func (u *usher) lead(arrivals []*arrival) error {
 		}
 		if len(a.threads) > 0 {
 			putOffGoCollection(a.pid, u.absence.saved.Descriptors.LastGoCollections[a.saved.PID], u.absence.counted())
+			putOffPostgresTimeouts(a.pid, u.absence.saved.Descriptors.PostgresTimeouts[a.saved.PID], u.absence.uncounted)
 		}
 		moving = append(moving, a.threads...)
 	}

@@ -63,3 +63,17 @@ func ThreadStat(tid int) (name string, fields []uint64, err error) {
 	}
 	return ParseStat(text)
 }
+
+// IsAtWork is true of a thread that waits for a processor, a disk, the pager or a volume. The last two sleep as an idle one does.
+// read returns a file of the thread's, or nothing if it is gone.
+func IsAtWork(read func(file string) string) bool {
+	stat := read("stat")
+	state := stat[strings.LastIndexByte(stat, ')')+1:]
+	if state == "" || strings.HasPrefix(state, " Z") {
+		return false
+	} else if !strings.HasPrefix(state, " S") {
+		return true
+	}
+	where := read("wchan")
+	return where == "handle_userfault" || where == "request_wait_answer" || where == "0" // the last has not left its processor yet
+}

@@ -116,6 +116,20 @@ func (t *Table) Holds(part app.Part) bool {
 	return false
 }
 
+// IsCalled reports whether a new connection waits for a part that is yet to resume.
+func (t *Table) IsCalled(part app.Part) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.held {
+		if s.part != part || !s.listening {
+			continue
+		} else if info, err := tcpInfo(s.fd); err == nil && info.Unacked > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Supplier lends a part's sockets to its restore. The table goes on watching them until Release.
 func (t *Table) Supplier(part app.Part) fdstate.Supplier { return supplier{t, part} }
 

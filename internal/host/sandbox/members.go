@@ -76,6 +76,9 @@ func (m Member) Catches(signal syscall.Signal) bool {
 	return err == nil && stat[proc.StatCaughtSignals]&(1<<(signal-1)) != 0
 }
 
+// IsAtWork is proc.IsAtWork for the main thread.
+func (m Member) IsAtWork() bool { return proc.IsAtWork(m.read) }
+
 // IsStopped reports whether a signal has stopped the process.
 func (m Member) IsStopped() bool { return strings.Contains(m.read("status"), "\nState:\tT") }
 

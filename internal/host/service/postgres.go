@@ -182,6 +182,12 @@ func ParseSession(title string) Session {
 	return InTransaction
 }
 
+// RunsStatement reports whether a process title is of a session that waits for neither its client nor a lock.
+func RunsStatement(title string) bool {
+	return ParseSession(title) == InTransaction && !slices.ContainsFunc([]string{") idle", ") authentication", " waiting"},
+		func(state string) bool { return strings.Contains(title, state) })
+}
+
 // IsHousekeeper reports whether a process title is of one whose work can as well go on after a wake.
 func IsHousekeeper(title string) bool {
 	return ParseSession(title) == NotASession && slices.ContainsFunc([]string{"checkpointer", "background writer", "autovacuum"},

@@ -23,7 +23,7 @@ func (s Sample) path() (steps []step) {
 	// The claim and the rebuild begin together, and the longer one is on the path. The app is asked for once the claim is made.
 	add("route", ms[Connect]+ms["held"]-ms["claim"]-ms["app"])
 	calledMS := ms["app-neighbours"] + ms["app-database"]
-	readyMS, rebuildMS := ms["claim"]+ms["app"]-calledMS-ms["app-timers"], ms["app-queue"]+ms["app-rebuild"]
+	readyMS, rebuildMS := ms["claim"]+ms["app"]-calledMS-ms["app-timers"]-ms["app-queries"], ms["app-queue"]+ms["app-rebuild"]
 	share := min(readyMS/max(rebuildMS, 1), 1)
 	if ms["claim"] > rebuildMS {
 		share = 0
@@ -33,7 +33,7 @@ func (s Sample) path() (steps []step) {
 	add("pages", share*ms["app-rebuild-pages"])
 	add("claim", readyMS-share*rebuildMS)
 	add("servers", calledMS)
-	add("timers", ms["app-timers"])
+	add("timers", ms["app-timers"]+ms["app-queries"])
 	if calledMS > 0 {
 		add("late-servers", 0)
 	} else {

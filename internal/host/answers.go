@@ -1,0 +1,39 @@
+package host
+
+import (
+	"tidewell/internal/app"
+	"tidewell/internal/host/link"
+	"tidewell/internal/host/service"
+)
+
+// serversOweAnswer reports whether the database or the cache may be at work for the app.
+// One that only waits, as for BLPOP or a lock, owes nothing: that may last for ever.
+func (in *Instance) serversOweAnswer(links *link.Table) bool {
+	for name := range serverPorts {
+		// A caller passes through these in order.
+		if links.IsCalled(name) || !links.Holds(name) && in.isStarting(name) {
+			return true
+		}
+		if server := in.running()[name]; server != nil && server.isAtWork() {
+			return true
+		}
+	}
+	return false
+}
+
+func (in *Instance) isStarting(name app.Part) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.parts[name].start != nil
+}
+
+func (p *process) isAtWork() bool {
+	for range 2 { // a session may be forked, or begin its statement, during the first look
+		for member := range p.cell.Members() {
+			if title := member.Title(); service.RunsStatement(title) || !service.IsHousekeeper(title) && member.IsAtWork() {
+				return true
+			}
+		}
+	}
+	return false
+}
