@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // Witness knows whether a program has begun a held call. A signal can end one before its listener has
@@ -71,14 +69,15 @@ func (w *Witness) look() (seen, settled uint64) {
 	defer w.mu.Unlock()
 	w.wires = slices.DeleteFunc(w.wires, func(wire wire) bool {
 		events, err := wire.take()
-		if events&unix.POLLIN != 0 {
+		deserted := events != 0 && wire.isDeserted()
+		if events != 0 {
 			w.seen++
 			err = wire.arm()
 		}
 		if err != nil {
 			w.goBlind(err)
 		}
-		over := err != nil || events != 0 && events&unix.POLLIN == 0 // no process has the filter
+		over := err != nil || deserted
 		if over {
 			wire.close()
 		}

@@ -10,7 +10,7 @@ Status: fixed. Rank A5, known 1.
 It learns by an AIO poll of the listener, which the calling thread itself completes. `poll` and `epoll` do not serve, since they look again when their caller runs and the call is gone by then.
 Receiving sooner only narrows the window, and a preloaded `sync` misses static programs. On a machine with no AIO context left, every output syncs.
 
-**What remains.** The kernel defers the completion if the poll is being armed in that very microsecond. A loss needs that and a second call, cut short before a kernel worker has run.
+A call that came while the poll was being armed [could still hide a later one](sync-unseen-while-arming.md).
 
 **Cost.** One system call at each gate and database write. A call that was served cannot be told from a lost one, so it costs a second sync, usually of nothing.
 
