@@ -66,8 +66,10 @@ func settleSystemCall(regs *unix.PtraceRegs) {
 		return
 	}
 	regs.Rax = negated(restartIfUnhandled)
-	if call := regs.Orig_rax; call == unix.SYS_FUTEX && regs.Rsi&futexOpMask == futexWait || call == unix.SYS_RESTART_SYSCALL {
-		regs.Rax = negated(uint64(unix.EINTR)) // a futex may always wake early
+	if regs.Orig_rax == unix.SYS_FUTEX && regs.Rsi&futexOpMask == futexWait {
+		regs.Rax = 0 // a futex may always wake early
+	} else if regs.Orig_rax == unix.SYS_RESTART_SYSCALL {
+		regs.Rax = negated(uint64(unix.EINTR))
 	}
 }
 

@@ -16,7 +16,7 @@ type timeout struct {
 }
 
 // timeoutOf leaves out the calls that need no help: a deadline passes by itself, and
-// epoll_wait and a relative futex return EINTR, after which the caller reads the clock.
+// epoll_wait and a relative futex return early, after which the caller reads the clock.
 func timeoutOf(r unix.PtraceRegs) timeout {
 	switch enteringCall(r).Orig_rax {
 	case unix.SYS_SELECT:

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-)
 
-// docs/compatibility.md states both differences.
+	"tidewell/internal/known"
+)
 
 func TestMappingsFromBeforeAndAfterASleepMoveOneByOne(t *testing.T) {
 	t.Parallel()
@@ -14,10 +14,34 @@ func TestMappingsFromBeforeAndAfterASleepMoveOneByOne(t *testing.T) {
 	require.Equal(t, "joined, ok", boot(t, program, "join").Ask(""), "without a sleep")
 	s := boot(t, program, "join")
 	s.cycleOffTheClock()
-	require.Equal(t, "EFAULT, ok", s.Ask(""))
+	answer := s.Ask("")
+	require.Contains(t, []string{"joined, ok", "EFAULT, ok"}, answer)
+	known.Bug(t, "mremap-after-wake", func(t known.T) { require.Equal(t, "joined, ok", answer) })
 }
 
 func TestAForkDuringADiscardFindsEachPageOldOrEmpty(t *testing.T) {
 	t.Parallel()
 	requireOkWithAndWithoutASleep(t, compile(t, "unpromised"), "discard")
+}
+
+func TestAForkFindsADiscardWholeOrNotBegun(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "unpromised"), "discard-whole")
+	s.cycleOffTheClock()
+	known.Race(t, "fork-splits-discard", func(t known.T) { require.Equal(t, "ok", s.Ask("")) })
+}
+
+func TestNoSignalFailsASync(t *testing.T) {
+	t.Parallel()
+	s := boot(t, "/usr/bin/python3", "-uc", `
+import ctypes, os, signal
+libc, folder = ctypes.CDLL(None), os.open("/tmp", os.O_RDONLY)
+signal.signal(signal.SIGALRM, lambda *_: None)
+print("ready")
+input()
+signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)
+print(any(libc.syncfs(folder) for _ in range(3000)))
+input()`)
+	s.Cycle()
+	known.Race(t, "held-sync-interrupted", func(t known.T) { require.Equal(t, "False", s.Ask("")) })
 }

@@ -1,6 +1,6 @@
 # CPU clocks start from zero at each wake.
 
-Status: closed. Rank C.
+Status: open. Rank B.
 
 `time.process_time()` went from 1.5 s to 0 over a sleep. A woken process is a new task, and Linux has no way to give it a past.
 
@@ -12,3 +12,4 @@ Status: closed. Rank C.
 | Answer `clock_gettime`, `getrusage` and `times` from the node | Each call, which collectors and profilers make often, becomes a round trip that a signal can fail. `/proc` would still differ |
 
 `docs/compatibility.md` states it. CPU timers keep their time left, which `TestTimersGoOn` checks.
+`TestTheCPUClockGoesOnAfterASleep` is expected to fail.

@@ -1,6 +1,6 @@
 # After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied.
 
-Status: closed. Rank B10.
+Status: open. Rank B10.
 
 Noted by the developers, who are models, as what was left of [forks beside a move](../fixed/fork-beside-mremap.md).
 
@@ -18,6 +18,7 @@ But a report is also what makes the kernel refuse a fill while a discard is unde
 **Why loading first does not help.** A sleep cannot see that a program will fork during such a call, and one registered mapping in the range is enough. So every process with threads would have to be loaded whole and not registered.
 Nor can the pager mend the child: no request of a userfaultfd takes a page away from another process.
 
-**Closed as a stated limit.** Linux does not promise that a discard is one step: outside Tidewell another thread saw half of one 11 times in 1,000.
+**Why it is still open.** Linux does not promise that a discard is one step: outside Tidewell another thread saw half of one 11 times in 1,000.
 
 **Test.** `TestAForkDuringADiscardFindsEachPageOldOrEmpty`.
+`TestAForkFindsADiscardWholeOrNotBegun` is expected to fail.

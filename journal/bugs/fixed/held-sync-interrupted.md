@@ -1,6 +1,6 @@
 # A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`.
 
-Status: closed. Rank B10.
+Status: open. Rank B10.
 
 Found at `193cba1` by a tester, a model: 93 of 3,000 calls under a timer of 500 µs, with no sleep. Plain Linux never does that.
 
@@ -13,6 +13,7 @@ Found at `193cba1` by a tester, a model: 93 of 3,000 calls under a timer of 500 
 | `FUSE_SYNCFS` | Only `fuseblk` mounts get it, from Linux 6.18, and go-fuse 2.12 has no handler for it. With both, it is the cure for `syncfs` |
 | Let them through, and count them by a tracepoint for the gate | That puts every system call of the machine on the slow path |
 
-**Closed as a stated limit.** The error is loud, a retry is right, and the node completes the sync before the stack's next output even so.
+**Why it is still open.** The error is loud, a retry is right, and the node completes the sync before the stack's next output even so.
 
 **Tests.** `TestHeldCallsAreServedWhileTheNodeGetsSignals` shows that none fails with `SA_RESTART`. The way `cut-short` in `test/faults/sync_test.go` shows that one that is cut short loses nothing.
+`TestNoSignalFailsASync` is expected to fail.

@@ -24,6 +24,6 @@ and return the whole count (`engine/capture/transfer.go`). They are the process'
 | Refuse the sleep | Every Node app with a timer would boot at each wake |
 
 **Closed.** Transfers are [no longer stopped](../../design/stopping-outside-transfers.md), and the finisher is gone. `epoll_wait` gives the same `EINTR` after `SIGSTOP` and `SIGCONT`, as signal(7) says.
-A relative `FUTEX_WAIT` goes on after those, but futex(2) lets any wait end early, and so its callers check again.
+A relative `FUTEX_WAIT` goes on after those, but futex(2) lets any wait end early, and so its callers check again. It now returns 0, as such a wake does, and not `EINTR`.
 
 **Test.** `TestAWaitEndsAsItDoesAfterSIGSTOPAndSIGCONT`, against a twin that is never traced.

@@ -1,6 +1,6 @@
 # `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it.
 
-Status: closed. Rank B10.
+Status: open. Rank B10.
 
 Found at `5369cf9` by the tester of process images, a model.
 
@@ -19,7 +19,8 @@ filled. So stored neighbours are now cut from one mapping that has had a page. B
 That made the script pass. But an event's kind is not known until it is read, so every `madvise` and `munmap` paid: with 50 threads about 1,400 µs against 50, and 8,500 beside one busy thread, while the process's faults waited.
 Allocators make those calls all the time, so that would stall ordinary apps to mend a rare one. It also missed a part that is mapped where nothing was, which sends no event.
 
-**Closed as a stated limit.** Linux never promises to join mappings, and gives the same `EFAULT` in a forked child. Loading all memory and then unregistering it cures this, but with a heap of 256 MB that wake took 500 ms against 40 to 90.
+**Why it is still open.** Linux never promises to join mappings, and gives the same `EFAULT` in a forked child. Loading all memory and then unregistering it cures this, but with a heap of 256 MB that wake took 500 ms against 40 to 90.
 We added no setting for it: few could know that they need it.
 
 **Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping` and `TestMappingsFromBeforeAndAfterASleepMoveOneByOne`.
+The second has the assertion that is expected to fail.
