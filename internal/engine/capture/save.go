@@ -174,9 +174,11 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	var plan *pager.Plan
 	var collections map[int]uint64
 	var timeouts map[int][2]uint64
+	var libraries map[int][]fdstate.Library
 	err = s.onTracer(s.queryThreads)
 	if err == nil {
 		collections, timeouts = s.findLastGoCollections(earlier), s.findPostgresTimeouts(earlier)
+		libraries = s.findLibraries(earlier)
 		for i, p := range s.live {
 			spaces[i].Needed = p.exitWords()
 		}
@@ -193,6 +195,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	s.stampClocks(earlier)
 	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.PollsSlept = collections, s.pollsSlept()
 	s.tree.Descriptors.ParentThreads, s.tree.Descriptors.PostgresTimeouts = s.parentThreads(), timeouts
+	s.tree.Descriptors.Libraries = libraries
 	storeStartTimes(s.tree.Descriptors, starts)
 	for i, p := range s.live {
 		settleAreas(p.saved, p.space.unnamed, func(start, end uint64) bool { return plan.Stored(i, start, end) })

@@ -26,6 +26,7 @@ type usher struct {
 	init     *stub.Init
 	absence  absence
 	arrivals []*arrival
+	numbers  renumbering
 }
 
 // arrival is a rebuilt process.
@@ -118,6 +119,7 @@ func (u *usher) lead(arrivals []*arrival) error {
 		if len(a.threads) > 0 {
 			putOffGoCollection(a.pid, u.absence.saved.Descriptors.LastGoCollections[a.saved.PID], u.absence.counted())
 			putOffPostgresTimeouts(a.pid, u.absence.saved.Descriptors.PostgresTimeouts[a.saved.PID], u.absence.uncounted)
+			u.numbers.renew(a.pid, u.absence.saved.Descriptors.Libraries[a.saved.PID])
 		}
 		moving = append(moving, a.threads...)
 	}

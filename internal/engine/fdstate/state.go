@@ -40,6 +40,15 @@ type State struct {
 	PollsSlept       map[int]time.Duration `cbor:"52,keyasint,omitempty"` // the caller's too: by thread
 	ParentThreads    map[int]int           `cbor:"53,keyasint,omitempty"` // the caller's too: by pid, where it matters and is no leader
 	PostgresTimeouts map[int][2]uint64     `cbor:"54,keyasint,omitempty"` // the caller's too: by pid
+	Libraries        map[int][]Library     `cbor:"55,keyasint,omitempty"` // the caller's too: by pid
+}
+
+// Library says where a dynamic loader has noted the numbers of a file.
+type Library struct {
+	_                  struct{} `cbor:",toarray"`
+	NoteAt             uint64
+	Numbers            [2]uint64 // device and inode
+	CodeStart, CodeEnd uint64
 }
 
 // Slept returns the time since the capture, or 0 if that is unknown.
