@@ -22,6 +22,6 @@ And an ordinary `mremap` takes markers to addresses that the filter does not kno
 Loading each range as it moves would mend only the second. Linux 7.3 has no flag that repeats a held call after a handler.
 
 **The whole fix.** No hold is safe, so these calls are refused. `MREMAP_DONTUNMAP` and `SHM_REMAP` give `EINVAL` from the boot on, as the first does before Linux 5.7, so a program that asks once chooses its fallback.
-On V8's heap and PostgreSQL's buffers, whose owners make none of them, the others give `ENOMEM`, upon which `realloc` copies. The pager's code for held calls is gone. [Syncs are still held](../fixed/held-sync-interrupted.md).
+On V8's heap and PostgreSQL's buffers, whose owners make none of them, the others give `ENOMEM`, upon which `realloc` copies. The pager's code for held calls is gone. [Syncs are still held](../open/held-sync-interrupted.md).
 
 **Tests.** `TestCallsThatCannotBeFollowedFailAlikeUnderSignalsAndChangeNothing`, `TestNoSignalFailsACallOnSharedMemoryThatWasLoadedFirst`, and two rows in `host/isolation_test.go`.
