@@ -10,7 +10,7 @@ Topic: The cluster and its front. The client turns a repository into a plan, and
 |---|---|
 | Railpack as a library (read at `4d49a9fb`) | No. Its `core` can be imported, but making a context downloads the `mise` program, and versions are resolved by running it. So it works neither offline nor from an operator's source. Its module requires BuildKit, and its plans are for BuildKit: an image as the result, with root for `apt` |
 | Cloud Native Buildpacks | No; from their specification, not tried. A buildpack is a pair of programs for a builder image, so there is no detection to call |
-| **Our own** | About 1,100 lines, against 4,500 in Railpack's five matching providers. It knows fewer frameworks, and no Bun, Deno or PHP |
+| **Our own** | About 1,500 lines, against 4,500 in Railpack's five matching providers. It knows fewer frameworks, and no Bun, Deno or PHP |
 
 Railpack's 93 example projects of these kinds served as a trial that we had not written. They were detected, not built. 80 gave a plan at the first try. Reading the results showed that
 Angular's output is a pattern, which was taken literally, and gaps for SvelteKit's default adapter, `devEngines`, a lone `main.py` and a project's one script. A real Eleventy blog found another: `npx @11ty/eleventy --serve` passed for a server.
@@ -18,6 +18,25 @@ Monorepos with no start script get a message. A start script that calls Bun fail
 
 **What deploys as before** was the hard part, since a `Procfile` beside a `requirements.txt` may be an app on Debian's packages, and nothing in the folder tells. The app's current release does, so it decides. For a new app, a trial on the node looks for the listed packages among its own.
 That costs a first deploy one short build. Falling back after a failed install was not chosen, since a broken list must fail. A package that is used and not listed still needs `runtime = "none"`.
+
+## Where detection guessed
+
+Testers, which were models, found a dozen folders that deployed and ran the wrong thing. Our wrong guess was that a wrong plan would fail its boot. Most booted well.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| [What source says](../bugs/fixed/comments-decide-detection.md) | Search it without its comments. Where Django's settings name two databases, ask Django | A parser for each language. Running `next.config.js`: the plan is needed before the build. So a computed `output` or `fallback` is still not seen |
+| [Which file starts Python](../bugs/fixed/flask-skips-its-wsgi-file.md) | The one meant for servers; refuse if a factory's settings cannot be told | The first that looks like an app |
+| [Versions](../bugs/fixed/asked-runtime-not-run.md) | Translate by meaning; refuse the unknown | A default for unknown names |
+| [npm's variables](../bugs/fixed/scripts-differ-from-a-clone.md) | Set the few that npm always sets; keep npm in front for `config` | Always `npm start`, which is one more process in each image |
+| [Whether packages come along](../bugs/fixed/ignored-packages-skip-build.md) | Judge what is uploaded | Doing so for every file: an ignored `.nvmrc` would silently stop counting |
+
+## What a build keeps
+
+At first installed packages were kept, under a digest of their lists. No digest covers install scripts, patches and local packages, so each build now installs anew, and keeps only downloads and compilers' caches.
+
+`TestARedeployGivesWhatACleanBuildGives` edits a small project by a seed, with the same lengths and times, and checks a redeploy and a new app against a model. It covers npm, pnpm, Yarn 1 and 4, pip, Bundler and Go, with local packages only.
+It showed that [Yarn 1's cache is more than downloads](../bugs/fixed/yarn-keeps-old-archive.md). uv, Poetry and Pipenv are not in it, as their registry could not be reached.
 
 ## Where a build runs
 
@@ -28,18 +47,19 @@ That costs a first deploy one short build. Falling back after a failed install w
 | **On the node that is called** | It has the upload, and an operator can point clients at nodes that are meant for it. Behind a load balancer each node has its own cache |
 
 The cache is the last build's folder, taken by a rename, so two builds of one app need no lock. It is named by the app's name and tenure, so a later owner of the name never sees it.
-It is not synced; the key of its packages has the machine's boot id instead. A build's cgroup has the least weight among the node's stacks. What that spares a storm was not measured, and its writes to disk are not paced.
+It is not synced. A build's cgroup has the least weight among the node's stacks. What that spares a storm was not measured, and its writes to disk are not paced.
 
 ## Runtimes
 
 A second mount would have meant a second bundle in every place that fetches, keeps, mends or passes on a release's. Once releases could [borrow files](shared-release-files.md), a runtime became one more lender, shown at `/app/.tidewell/NAME`, and neither `stack` nor the wake changed.
 conda-forge as the one source was tempting, and its builds of Node and Python are what we tried, packed with their prefix set. But it needs its own solver on each node.
-The makers' four lists are read by code that has met only stand-ins, as no outside network could be reached. The list for Python was compared with a stored copy.
+The makers' four lists are read by code that has met only stand-ins, as no outside network could be reached. The list for Python [has moved once](../bugs/fixed/default-runtime-lists.md), and its reader was run on a stored copy.
 
 ## Static sites
 
 A site is a release with no commands. The search for a home ends at the first node that would wake it, which reads the release from a quorum and serves the files. With 16 connections on a crowded machine, one run gave 3,000 requests a second, beside 1,450 for Express.
 With its owner paused, the first request took 1.9 s and the next 5 ms. No `Last-Modified` is sent, since a rollback makes times go back.
+Those numbers are from before [each block was checked](../bugs/fixed/site-serves-damaged-file.md).
 
 ## What was tried
 

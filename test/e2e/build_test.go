@@ -30,8 +30,13 @@ func shellIn(t *testing.T, dir, script string) string {
 
 // startOffline starts a cluster whose builds need no network. Its one runtime, Node 90.1.0, stands in front of the machine's.
 func startOffline(t *testing.T, nodes int, flags ...string) *harness.Cluster {
-	source := harness.Folder(t, map[string]string{"top/bin/node": "#!/bin/sh\nRUNTIME=90 PATH=/usr/local/bin:/usr/bin:$PATH exec node \"$@\"\n"})
-	shellIn(t, source, "chmod +x top/bin/node; tar czf node-90.1.0.tar.gz top; sha256sum *.gz >SHA256SUMS")
+	return startOfflineFrom(t, harness.Folder(t, nil), nodes, flags...)
+}
+
+// startOfflineFrom gives that runtime the scripts in top/bin of source too.
+func startOfflineFrom(t *testing.T, source string, nodes int, flags ...string) *harness.Cluster {
+	harness.WriteFiles(t, source, map[string]string{"top/bin/node": "#!/bin/sh\nRUNTIME=90 PATH=/usr/local/bin:/usr/bin:$PATH exec node \"$@\"\n"})
+	shellIn(t, source, "chmod +x top/bin/*; tar czf node-90.1.0.tar.gz top; sha256sum *.gz >SHA256SUMS")
 	for _, variable := range []string{"npm_config_offline=true", "PIP_NO_INDEX=1", "GOPROXY=off"} {
 		flags = append(flags, "--build-env", variable)
 	}

@@ -149,7 +149,7 @@ func planNode(f *folder, given Given) App {
 		Env: map[string]string{
 			"npm_config_cache": cache + "/npm", "npm_config_update_notifier": "false", "npm_config_audit": "false", "npm_config_fund": "false",
 			// NODE_ENV would keep its tools from an install that a script starts. npm takes no empty list, so these two cancel out.
-			"npm_config_omit": "peer", "npm_config_include": "peer", "YARN_PRODUCTION": "false",
+			"npm_config_omit": "peer", "npm_config_include": "peer",
 			"XDG_DATA_HOME": cache, "YARN_CACHE_FOLDER": cache + "/yarn", "HUSKY": "0", "ASTRO_TELEMETRY_DISABLED": "1", "NUXT_TELEMETRY_DISABLED": "1",
 		},
 	}
@@ -158,6 +158,11 @@ func planNode(f *folder, given Given) App {
 	if isBerry { // its packages are those in its cache
 		delete(found.Plan.Env, "YARN_CACHE_FOLDER")
 		found.Env["YARN_ENABLE_GLOBAL_CACHE"], found.Env["YARN_ENABLE_TELEMETRY"], found.Env["YARN_GLOBAL_FOLDER"] = "false", "false", "/tmp/.yarn"
+	} else if m.name == "yarn" { // later ones refuse it
+		found.Plan.Env["YARN_PRODUCTION"] = "false"
+		if m.lock == "" || matches(`(?m)^\s+resolved "?(file:|[./])`, f.scan(m.lock)) { // its cache would stand in for an archive that has changed
+			m.install = "yarn cache clean && " + m.install
+		}
 	}
 	found.Plan.Steps = nodeSteps(p, m)
 	if m.lock == "" && len(p.Dependencies) > 0 {

@@ -89,3 +89,11 @@ func TestASinglePageAppIsKnownByItsSettings(t *testing.T) {
 func TestAServerDeepInASitesFolderIsNotPublished(t *testing.T) {
 	expect(t, files{"public/index.html": ""}, []expectation{{files{"public/api/v1/config.php": ""}, "beside a server's source"}})
 }
+
+func TestYarnsCacheIsKeptOnlyForLockedDownloads(t *testing.T) {
+	expect(t, files{"package.json": `{"packageManager": "yarn@1.22.22"}`, "server.js": ""}, []expectation{
+		{nil, "yarn cache clean"},
+		{files{"yarn.lock": "a:\n  resolved \"file:a.tgz#1\"\n"}, "yarn cache clean"},
+		{files{"yarn.lock": "a:\n  resolved \"https://a.test/a.tgz#1\"\n"}, "; yarn install"},
+	})
+}

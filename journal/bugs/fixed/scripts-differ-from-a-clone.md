@@ -8,7 +8,7 @@ Status: fixed. Rank B.
 
 **Cause.** The start script ran without npm. The build's `NODE_ENV=production` kept development packages out of every install but our own.
 
-**Fix.** The app gets its package's name, version and the like. One with `config`, or with `node-options` in `.npmrc`, is started by its package manager. A build turns off what `NODE_ENV` omits in npm and Yarn.
+**Fix.** The app gets its package's name, version and the like. One with `config`, or with `node-options` in `.npmrc`, is started by its package manager. A build turns off what `NODE_ENV` omits in npm and Yarn 1. At first we gave that setting to every build, and Yarn 4 refused it.
 
 **Cost.** Those apps have one more process to save and wake.
 
