@@ -41,7 +41,7 @@ The tests also run two clusters at once on 32 cores, not three. Their limits and
 
 ## Left
 
-- The timers still ignore the round trip. That is the root, but they are on the path of every wake.
+- The timers ignored the round trip. That was the root, and was [fixed later](../bugs/fixed/repeats-swamp-slow-cluster.md).
 - `Core.Status` judges "just heard from a leader" by the time of the replica's last step. A true clock would also depose a stalled home sooner, which needs the fault tests first.
 - Enough starvation still fails tests. With the window but without the changes to elections, listings and polls, the whole package on 0.6 cores failed 2 and 4 tests of 38.
   At up to 54% steal the old code failed 5 of the 22 tests that it reached. The new failed one test in each of two runs of three, both in listings, and only then got the limit for all listings and the second try.

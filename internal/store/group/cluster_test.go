@@ -30,6 +30,7 @@ type cluster struct {
 	t        *testing.T
 	tuning   core.Tuning
 	messages atomic.Int64
+	delay    atomic.Int64 // of each message, in nanoseconds
 
 	mu    sync.Mutex
 	nodes map[peer.ID]*node
@@ -150,6 +151,14 @@ func (n *node) reaches(to peer.ID) bool {
 
 func (n *node) Send(to peer.ID, _ group.ID, payload []byte) {
 	n.cluster.messages.Add(1)
+	if delay := time.Duration(n.cluster.delay.Load()); delay > 0 {
+		time.AfterFunc(delay+time.Duration(n.cluster.messages.Load()), func() { n.pass(to, payload) }) // in order
+	} else {
+		n.pass(to, payload)
+	}
+}
+
+func (n *node) pass(to peer.ID, payload []byte) {
 	if n.reaches(to) {
 		select {
 		case n.cluster.nodes[to].inbox <- func(h *group.Host) { h.Receive(n.id, payload) }:

@@ -26,6 +26,7 @@ type Host struct {
 	opts    Options
 	surveys surveys
 	checks  checks
+	trips   trips
 	life    uint64 // see wire.Message.Life
 	boot    uint64
 
@@ -60,6 +61,7 @@ func NewHost(opts Options) (*Host, error) {
 	opts.Seed = cmp.Or(opts.Seed, rand.Uint64())
 	h := &Host{opts: opts, slots: map[ID]*slot{}, life: opts.Seed ^ uint64(opts.Scheduler.Now().UnixNano())}
 	h.boot = h.ownBoot()
+	h.trips = trips{clock: opts.Scheduler, began: opts.Scheduler.Now(), links: map[peer.ID]link{}}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.copyTurns, h.diffTurns = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
 	h.crampedTurn = make(chan struct{}, 1)

@@ -13,6 +13,7 @@ func (h *Host) Receive(from peer.ID, payload []byte) {
 		h.opts.Logger.Warn("dropped a replication message", "from", from, "err", err)
 		return
 	}
+	h.trips.hear(from, m)
 	if m.Life != 0 {
 		h.checks.noteLife(from, m.Life)
 	}
@@ -61,9 +62,10 @@ func (h *Host) send(to peer.ID, m *wire.Message) {
 		h.spawn(func() { h.dispatch(to, &local) })
 		return
 	}
+	m = new(*m)
+	h.trips.stamp(to, m)
 	if m.Kind == wire.Ask || m.Kind == wire.Report {
-		signed := *m
-		signed.Life, signed.Boot, m = h.life, h.boot, &signed
+		m.Life, m.Boot = h.life, h.boot
 		if m.Kind == wire.Ask {
 			m.Boots = h.foundersBoots(ID(m.Group))
 		}

@@ -41,7 +41,7 @@ func startReplica(s *slot, log *wal.Log, stored wal.Contents) error {
 	opts := &s.host.opts
 	c, err := core.New(core.Config{
 		Tuning: opts.Tuning, Group: string(s.id), Self: opts.Self, MachineLost: s.machineLost, Mandate: s.mandate,
-		Seed: opts.Seed + stored.Term, Logger: opts.Logger,
+		Seed: opts.Seed + stored.Term, Logger: opts.Logger, Trip: s.host.trips.to,
 	}, stored, opts.Scheduler.Now())
 	s.mandate = core.Mandate{}
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 )
@@ -104,7 +105,8 @@ func (ss *surveys) ask(sv *survey) {
 		ss.endAndUnlock(sv)
 		return
 	}
-	sv.cancel = ss.host.opts.Scheduler.After(repeatInterval, func() { ss.ask(sv) })
+	patience := min(core.Patience(ss.host.trips.to, ss.host.opts.Self, silent), sv.endAt.Sub(ss.host.opts.Scheduler.Now()))
+	sv.cancel = ss.host.opts.Scheduler.After(max(repeatInterval, patience), func() { ss.ask(sv) })
 	ss.mu.Unlock()
 	for _, id := range silent {
 		ss.host.send(id, &sv.question)

@@ -77,6 +77,8 @@ type Config struct {
 	Mandate     Mandate
 	Seed        uint64
 	Logger      *slog.Logger
+	// Trip returns how long a node has lately taken to answer, or zero.
+	Trip func(peer.ID) time.Duration
 }
 
 // Outgoing is a message to send.
@@ -159,6 +161,21 @@ func (c *Core) startRaft() (err error) {
 		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
 	})
 	return err
+}
+
+// Patience is how long the quickest of some nodes should be given before anything is repeated.
+func Patience(trip func(peer.ID) time.Duration, self peer.ID, nodes []peer.ID) time.Duration {
+	least := time.Duration(-1)
+	for _, id := range nodes {
+		if took := trip(id); id != self && (least < 0 || took < least) {
+			least = took
+		}
+	}
+	return max(least*3/2, 0)
+}
+
+func (c *Core) patience() time.Duration {
+	return Patience(c.cfg.Trip, c.cfg.Self, c.state.Members.Voters)
 }
 
 // At sets the time for the calls that follow.

@@ -114,7 +114,7 @@ func (c *Core) pursueLeadership() {
 	if c.now.Before(k.retryAt) && !caughtUp {
 		return
 	}
-	wait := min(minRetry<<min(k.attempts, 8), maxRetry)
+	wait := max(min(minRetry<<min(k.attempts, 8), maxRetry), c.patience())
 	k.retryAt, k.nudgeTerm = c.now.Add(wait+time.Duration(c.random.Int64N(int64(wait)))), 0
 	k.attempts++
 

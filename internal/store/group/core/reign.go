@@ -162,7 +162,7 @@ func (c *Core) tick() {
 		r.tickAt, r.tickWait = time.Time{}, minTick
 		return
 	case r.tickAt.IsZero():
-		r.tickAt = c.now.Add(r.tickWait)
+		r.tickAt = c.now.Add(max(r.tickWait, c.patience()))
 		return
 	case c.now.Before(r.tickAt):
 		return
@@ -181,5 +181,5 @@ func (c *Core) tick() {
 	default:
 		r.tickWait = min(2*r.tickWait, maxTick)
 	}
-	r.tickAt, r.answered = c.now.Add(r.tickWait), false
+	r.tickAt, r.answered = c.now.Add(max(r.tickWait, c.patience())), false
 }

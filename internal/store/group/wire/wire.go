@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,6 +64,9 @@ type Message struct {
 	Boot uint64 `cbor:"14,keyasint,omitempty"`
 	// Boots, in a Create or an Ask, are those that the first voters had named before the group was made.
 	Boots []uint64 `cbor:"15,keyasint,omitempty"`
+	// Sent is by the sender's clock. Echo is the last Sent that it has had from the receiver, plus the time since.
+	Sent time.Duration `cbor:"16,keyasint,omitempty"`
+	Echo time.Duration `cbor:"17,keyasint,omitempty"`
 
 	Status *Status         `cbor:"10,keyasint,omitempty"`
 	Raft   *raftpb.Message `cbor:"-"`
