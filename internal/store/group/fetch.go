@@ -45,7 +45,7 @@ func (s *slot) fetchCopy(donor peer.ID) {
 	if s.cramped {
 		turns = h.crampedTurn
 	}
-	if s.fetching || s.destroyed {
+	if s.fetching || s.destroyed || h.opts.Scheduler.Now().Before(s.retryAt) {
 		return
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/wal"
@@ -21,6 +22,8 @@ const (
 	leastFreeBytes = 48 << 20
 	// smallFetchBytes are never refused. A quorum may be waiting for them.
 	smallFetchBytes = 1 << 20
+	// A learner without room rests for a tenth of the time that this has lasted, up to maxCrampedRest.
+	maxCrampedRest = time.Minute
 )
 
 type roomGuard struct {
@@ -71,6 +74,7 @@ func (g *spareGuard) Read(p []byte) (int, error) {
 }
 
 // Cramps counts the fetches of a group that have run out of room since the host began.
+// Whoever asks is waiting for the copy, so that ends a learner's rest.
 func (h *Host) Cramps(id ID) int {
 	s := h.find(id)
 	if s == nil {
@@ -78,6 +82,7 @@ func (h *Host) Cramps(id ID) int {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.retryAt = time.Time{}
 	return s.cramps
 }
 
@@ -88,6 +93,11 @@ func (f *fetch) noteRoom(fetched wal.Contents, result error) {
 	wasCramped := f.cramped
 	if f.cramped = errors.Is(result, syscall.ENOSPC); f.cramped {
 		f.cramps++
+	}
+	if now := f.host.opts.Scheduler.Now(); !wasCramped {
+		f.crampedSince = now
+	} else if f.cramped && !fetched.Members.Votes(f.host.opts.Self) {
+		f.retryAt = now.Add(min(now.Sub(f.crampedSince)/10, maxCrampedRest))
 	}
 	if !f.cramped || !wasCramped || !f.onDisk {
 		return

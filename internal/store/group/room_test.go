@@ -2,6 +2,8 @@ package group_test
 
 import (
 	"bytes"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,5 +73,34 @@ func TestANodeAtTheFloorTakesNoNewReplicaButCatchesUpOnOneThatItKept(t *testing.
 		require.NoError(t, g.Replace(c.within(time.Minute), 4, 3))
 		g.Close()
 		c.requireRecords(3, 201)
+	})
+}
+
+func TestALearnerWithoutRoomIsTriedLessAndLess(t *testing.T) {
+	inCluster(t, 4, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.write(1, 0, 3)
+		learner := c.nodes[4]
+		learner.hookDisk(func(op, path string) error {
+			if op == "write" && strings.Contains(path, "@copy") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		g := c.lead(1)
+		defer g.Close()
+		require.Error(t, g.Replace(c.ctx(), 3, 4))
+		triesInAMinute := func() int {
+			before := learner.dials.Load()
+			time.Sleep(time.Minute)
+			return int(learner.dials.Load() - before)
+		}
+		time.Sleep(10 * time.Minute)
+		require.Less(t, triesInAMinute(), 5)
+
+		learner.hookDisk(nil)
+		time.Sleep(2 * time.Minute)
+		require.True(t, c.host(4).Holds(testGroup))
+		require.Zero(t, triesInAMinute(), "once it has room")
 	})
 }

@@ -63,9 +63,10 @@ type slot struct {
 	jobs                  []func()
 	inbox                 []inbound
 	fetching              bool
-	cramped               bool  // its last fetch ran out of room
-	cramps                int   // how many have
-	refusedBytes          int64 // how much had arrived when it last ran out of spare room, as a learner
+	cramped               bool      // its last fetch ran out of room
+	cramps                int       // how many have
+	crampedSince, retryAt time.Time // of a learner that keeps running out of room
+	refusedBytes          int64     // how much had arrived when it last ran out of spare room, as a learner
 	failure               error
 	failedAt, recheckedAt time.Time
 }

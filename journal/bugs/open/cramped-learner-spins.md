@@ -1,6 +1,6 @@
-# A new replica that lacks room is tried every second for ever.
+# A new replica that lacked room was tried every second for ever.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** the developers, who are models, on [twelve machines](../../runs/fleet-questions.md#0-one-machines-share) whose disks were all below repair's floor.
 
@@ -8,4 +8,8 @@ Status: open. Rank C.
 
 **Cause.** Repair gives the job up (`repair/room.go`), but the node stays a learner while there is no better one. Its leader offers it a copy again and again, and `fetchCopy` rests one second after a failure.
 
-**Test.** `TestALearnerWithoutRoomIsTriedLessAndLess`, an expected failure. It leaves repair out.
+**Fix.** A learner rests for a tenth of the time that it has lacked room, up to a minute. A job of repair that waits for the copy ends the rest.
+
+**Cost.** None known. Its leader still makes an offer every 2 s, so the log stays loaded.
+
+**Test.** `TestALearnerWithoutRoomIsTriedLessAndLess`. It leaves repair out.
