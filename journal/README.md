@@ -198,7 +198,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | open |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [cramped-learner-spins](bugs/open/cramped-learner-spins.md) | C | A new replica that lacks room is tried every second for ever. | open |
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |
 | [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
@@ -561,6 +560,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
+| [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
@@ -614,6 +614,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-picks-full-partner](bugs/fixed/recover-picks-full-partner.md) | C | `recover` paired a survivor with a full node although another had room. | fixed |
 | [ref-breaks-relative-submodule](bugs/fixed/ref-breaks-relative-submodule.md) | C | `deploy FOLDER --ref` failed on a submodule with a relative URL. | fixed |
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
+| [repeats-swamp-slow-cluster](bugs/fixed/repeats-swamp-slow-cluster.md) | C | A slow cluster swamped itself with repeated messages. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |

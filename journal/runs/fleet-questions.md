@@ -38,7 +38,7 @@ The share fits: at least 5.0 GB of memory and 5.7 of disk were left. Two machine
 
 - **Repair did nothing.** A new replica leaves a tenth of the disk free. These file systems call themselves 252 GB and hold back all but 44, so every node with under 16 GiB free was full. A disk's size now leaves such blocks out.
   148 stacks could not be audited on their dead replica's successor, as it had none.
-- A new replica that lacks room [is tried every second for ever](../bugs/open/cramped-learner-spins.md).
+- A new replica that lacks room [is tried every second for ever](../bugs/fixed/cramped-learner-spins.md).
 - `sleep` on a stack that had died awake said that "its home keeps moving". It now says that the home does not answer.
 - The driver prepared for the reboot only after repair, so 69 more stacks woke from images in their audit, which rightly refused to count them.
 
