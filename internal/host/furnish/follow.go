@@ -175,7 +175,11 @@ func isAppsDoing(err error) bool {
 // or if that lacks one of them: those were brought along for good.
 func (f *follower) adopt(folder string, present tree) error {
 	unmatched := present.files()
-	err := f.eachIn(cmp.Or(f.liveFiles, f.files), folder, func(_, below string, info fs.FileInfo) error {
+	files := cmp.Or(f.liveFiles, f.files)
+	if info, err := files.Stat(app.InBundle(folder, f.OwnRoot)); err != nil || !info.IsDir() {
+		files = f.files
+	}
+	err := f.eachIn(files, folder, func(_, below string, info fs.FileInfo) error {
 		_, wasBrought := f.Brought[digestOf(folder+below)]
 		if _, isThere := present[keyOf(folder+below)]; wasBrought && !isThere {
 			return errWritten

@@ -320,3 +320,10 @@ func TestTheCurrentReleaseStartsOnAFullVolumeAfterAFailedDeploy(t *testing.T) {
 	start(t, data, "a=1", Current)
 	require.Equal(t, "a=1 own=x", contents(data, persisted))
 }
+
+func TestAFolderThatTheLiveReleaseLacksGetsItsFiles(t *testing.T) {
+	data := newRoot(t)
+	_, err := run(t, data, "a=1", Job{Standing: OnTrial, Alone: true, liveFiles: newRoot(t)})
+	require.NoError(t, err)
+	require.Equal(t, "a=1", contents(data, persisted))
+}

@@ -8,4 +8,6 @@ Status: fixed. Rank B. It was never released.
 
 **Fix.** They are compared with the current release's. After `--no-start` that is not at hand, and doubt still makes the folder the app's, which loses nothing.
 
-**Test.** `TestAnUnwrittenFolderOfFormat5FollowsAReleaseThatDropsAFile`.
+**A mistake.** The first version took a folder that the current release lacks for the app's, so a new one got no files.
+
+**Tests.** `TestAnUnwrittenFolderOfFormat5FollowsAReleaseThatDropsAFile`, `TestAFolderThatTheLiveReleaseLacksGetsItsFiles`.
