@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -138,4 +139,25 @@ func TestANodeDoesNotClaimToHaveKeysThatItsRedisCannotLoad(t *testing.T) {
 	require.True(t, has())
 	saved.DataFormat = "REDIS9999"
 	require.False(t, has())
+}
+
+func TestASleepDoesNotCountAsAClientsIdleTime(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`globalThis.pongs = 0; globalThis.cache = require("net").connect(6379, "127.0.0.1").on("data", () => pongs++).on("error", () => {})
+		globalThis.pinger = setInterval(() => cache.write("PING\r\n"), 300); 0`)
+	eventually(t, "the client is served", func() bool { return s.eval("pongs") != "0" })
+	require.NoError(t, s.redis("CONFIG", "SET", "timeout", 4).Err())
+	s.seal()
+	time.Sleep(5 * time.Second)
+	s.restart()
+	eventually(t, "the cache has woken first", func() bool { return s.redis("PING").Err() == nil })
+	time.Sleep(500 * time.Millisecond) // two of its ticks
+	s.eval("pongs = 0")
+	eventually(t, "the client has its answer", func() bool { return s.eval("pongs > 1 || cache.destroyed") == "true" })
+	require.Equal(t, "false", s.eval("cache.destroyed"))
+
+	s.eval("clearInterval(pinger); 0")
+	eventually(t, "a client that is idle is still closed", func() bool { return s.eval("cache.destroyed") == "true" })
+	require.Equal(t, map[any]any{"timeout": "4"}, s.redis("CONFIG", "GET", "timeout").Val())
 }

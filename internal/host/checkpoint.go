@@ -46,8 +46,20 @@ func (p *process) dialUnlessFrozen(ctx context.Context) (net.Conn, error) {
 		return nil, ErrBusy
 	}
 	conn, err := p.net.box.Probe(ctx, p.Port)
-	if err == nil {
-		p.checkpoint = conn
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	chore := &choreConn{conn, p}
+	p.chores.Store(chore, nil)
+	return chore, nil
+}
+
+type choreConn struct {
+	net.Conn
+	to *process
+}
+
+func (c *choreConn) Close() error {
+	c.to.chores.Delete(c)
+	return c.Conn.Close()
 }

@@ -70,7 +70,7 @@ type process struct {
 	unguide       func() // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
-	checkpoint  net.Conn               // of the latest that the node asked for; guarded by Instance.sleepMu
+	chores      sync.Map               // has the open connections from dialUnlessFrozen
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time
 	outlived    atomic.Bool            // the server had ended before that stop

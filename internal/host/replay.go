@@ -103,9 +103,12 @@ func (p *process) note(name string) (text string) {
 func (p *process) keepNote(name, text string) {
 	p.in.sleepMu.Lock()
 	defer p.in.sleepMu.Unlock()
-	if p.frozen != nil {
-		return
+	if p.frozen == nil {
+		p.writeNote(name, text)
 	}
+}
+
+func (p *process) writeNote(name, text string) {
 	if scratch, err := p.cell.OpenDir(sandbox.TempDir); err == nil {
 		defer scratch.Close()
 		_ = p.placeFile(scratch, name, []byte(text))

@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -36,12 +37,16 @@ func TestWorkThatAReplayWouldRepeatIsRewrittenAwayAlsoAcrossSleeps(t *testing.T)
 	nap()
 	s.rankUntil(replayBound)
 	nap()
-	s.awaitPersistence("aof_rewrites:1\r")
+	eventually(t, "all the work is counted and settled", func() bool {
+		debt := s.running()[app.Cache].firstDebt()
+		return debt.counted >= replayBound && debt.owed < replayBound
+	})
+	rewrites := regexp.MustCompile(`aof_rewrites:\d+\r`).FindString(s.redis("INFO").String()) // two, if a sleep came before the note of the first
 	eventually(t, "the first file is gone", func() bool { return len(s.files("*/*.1.incr.aof")) == 0 })
 
 	nap()
 	time.Sleep(2 * replayStep)
-	s.awaitPersistence("aof_rewrites:1\r")
+	require.Contains(t, s.redis("INFO").String(), rewrites)
 	s.requireOrigins("", "", FromImage)
 	s.reopenAs(app.RedisDurable)
 	require.EqualValues(t, 20000, s.redis("ZCARD", "week").Val())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +29,7 @@ func (in *Instance) Freeze(ctx context.Context) error {
 	defer cancel()
 	in.sleepMu.Lock()
 	defer in.sleepMu.Unlock()
+	in.liftIdleTimeout(ctx)
 	return in.freeze(ctx)
 }
 
@@ -136,8 +138,8 @@ func (in *Instance) thaw() {
 }
 
 func (p *process) freeze(ctx context.Context) (err error) {
-	if p.checkpoint != nil {
-		_ = p.checkpoint.Close()
+	for conn := range p.chores.Range {
+		_ = conn.(net.Conn).Close()
 	}
 	if p.study != nil {
 		p.frozen, err = p.study.Freeze(ctx)

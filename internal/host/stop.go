@@ -19,6 +19,9 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	} else if proc.durable {
 		in.spawn(proc.boundReplay)
 	}
+	if name == app.Cache && proc.pager != nil {
+		in.spawn(proc.restoreIdleTimeout)
+	}
 	<-proc.cell.Init.Ended()
 	in.retireOutlived(proc)
 	<-proc.cell.Init.Dying()

@@ -12,7 +12,6 @@ var bugs = []bug{
 	{"cluster/url_breaks_asyncpg.py", "url-breaks-asyncpg.md", quick},
 	{"images/known29_forks_killed.py", "forks-killed.md", racy},
 	{"images/large_mapping_is_read.py", "large-mapping-wakes-slowly.md", quick},
-	{"images/redis_timeout_counts_sleep.py", "redis-timeout-counts-sleep.md", quick},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", quick},
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", quick},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", racy},

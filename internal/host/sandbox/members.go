@@ -82,6 +82,16 @@ func (m Member) IsAtWork() bool { return proc.IsAtWork(m.read) }
 // IsStopped reports whether a signal has stopped the process.
 func (m Member) IsStopped() bool { return strings.Contains(m.read("status"), "\nState:\tT") }
 
+// MainIsWaiting reports whether the first thread of the main process waits for something to do.
+func (c *Cell) MainIsWaiting() bool {
+	root, err := c.OpenDir("/proc")
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	return strings.Contains(Member{root, strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
+}
+
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches. One whose list cannot be read may.
 func (m Member) MapsAny(matches func(name string) bool) bool {
 	unread := func(err error) bool {
