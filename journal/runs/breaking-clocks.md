@@ -14,7 +14,7 @@ The machine had a load of 60 to 170 on 32 cores. Real sleeps lasted 11 to 63 s; 
 | uvicorn still dated its first answer before the sleep, since it renews that at every tenth tick | The proxy renews such a `Date`. Waiting for ten ticks would cost every wake a second |
 | Node collected its whole heap in its first wakes | Fixed |
 | Without its shim, Node's derived time falls behind beside a JVM or on an earlier node (from reading) | The shim is back |
-| Redis's `timeout` cuts off a client that never reconnects | [Open](../bugs/open/redis-timeout-counts-sleep.md) |
+| Redis's `timeout` cuts off a client that never reconnects | [Open](../bugs/fixed/redis-timeout-counts-sleep.md) |
 | A JVM's first wake is slower | [Open](../bugs/open/jvm-chores-slow-first-wake.md) |
 
 ## What held
