@@ -156,3 +156,15 @@ func TestAFailedCommitLeavesNoCluster(t *testing.T) {
 	require.ErrorContains(t, s.LoadBackup(s.context(), backup), "interrupted")
 	require.NoDirExists(t, cluster)
 }
+
+func TestARestoreLeavesNoCachedValueOfTheOldDatabase(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	require.NoError(t, s.redis("SET", "price", "old").Err())
+	s.sleep()
+	require.Error(t, s.LoadBackup(s.context(), backupOf(strings.NewReader("SELECT 1;"), 0, io.Discard)))
+	require.EqualValues(t, 1, s.redis("DBSIZE").Val())
+	s.sleep()
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(strings.NewReader(emptyDump), 0, io.Discard)))
+	require.EqualValues(t, 0, s.redis("DBSIZE").Val())
+}

@@ -6,11 +6,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/host/service"
 )
 
 // A restore changes two volumes, and commits by one rename in the database's. The files that it has staged
@@ -67,6 +69,9 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 	if err := cmp.Or(step(app.Web, "pledge_data"), g.ctx.Err()); err != nil {
 		return false, err
 	}
+	if err := in.emptyVolatileCache(g.ctx, b.Notes); err != nil {
+		return false, fmt.Errorf("empty the cache: %w", err)
+	}
 	in.log.Printf("a restore is swapping its data in")
 	if err := step(app.DB, "commit_cluster"); err != nil {
 		return true, err
@@ -76,6 +81,25 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 		return true, err
 	}
 	return true, step(app.Web, "swap_data")
+}
+
+// emptyVolatileCache drops what the app has derived from the data that is being replaced. A durable cache holds data of its own.
+func (in *Instance) emptyVolatileCache(ctx context.Context, notes io.Writer) error {
+	if durable, _ := in.cacheDurability(); durable {
+		fmt.Fprintln(notes, "Redis is durable, so it keeps its jobs and keys, and any values from the replaced database.")
+		return nil
+	}
+	conn, err := in.Dial(ctx, app.Cache)
+	if isFaultOf(app.Cache, err) { // it serves nothing
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := service.EmptyRedis(conn); err != nil { // the app may have locked it, which must not keep a restore out
+		fmt.Fprintf(notes, "The cache may keep values from the replaced database, since FLUSHALL failed: %v\n", err)
+	}
+	return nil
 }
 
 // settleRestore finishes an interrupted restore if it had committed, and removes what it has left.

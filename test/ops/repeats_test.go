@@ -32,3 +32,14 @@ func TestARestoreCanBeRepeatedAfterACrashInItsUndoing(t *testing.T) {
 	require.Contains(t, c.Refused("restore-cluster", "--app", "shop", "--as", "copy"), "try again")
 	require.Equal(t, "word-first", restoredWords(c, "copy"))
 }
+
+func TestARestoreKeepsADurableRedis(t *testing.T) {
+	t.Parallel()
+	c, saved := harness.Start(t, harness.Options{Nodes: 1}), harness.TempDir(t)+"/saved"
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT"}), "--redis", "durable")
+	c.Tidewell("backup", "shop", saved)
+	c.Tidewell("redis", "shop", "set", "job", "waiting")
+	c.Sleep("shop")
+	c.Tidewell("restore", "shop", saved, "--yes")
+	require.Equal(t, "waiting", c.Tidewell("redis", "shop", "get", "job"))
+}

@@ -93,6 +93,19 @@ func probeRedis(conn net.Conn) error {
 	return err
 }
 
+// EmptyRedis drops every key.
+func EmptyRedis(conn net.Conn) error {
+	_ = conn.SetDeadline(time.Now().Add(time.Minute))
+	if _, err := io.WriteString(conn, "FLUSHALL ASYNC\r\n"); err != nil {
+		return err
+	}
+	reply, err := bufio.NewReader(io.LimitReader(conn, 256)).ReadString('\n')
+	if err == nil && reply != "+OK\r\n" {
+		return errors.New(strings.TrimSpace(reply))
+	}
+	return err
+}
+
 // askRedisToStop asks for as long as a script keeps the server busy, which it says within 5 s.
 func askRedisToStop(conn net.Conn) error {
 	const longestSilence, askEvery = 10 * time.Second, 100 * time.Millisecond

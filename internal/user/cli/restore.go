@@ -37,14 +37,14 @@ func (v *restoreVerb) Run(ctx context.Context, api *client.Client) error {
 	if source.dataBytes > 0 {
 		replaced = "database and /data"
 	}
-	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, and restarts it.", replaced, name)); err != nil {
+	if err := v.Consent.confirm(ctx, name, fmt.Sprintf("This replaces the %s of %s, empties its Redis unless that is durable, and restarts it.", replaced, name)); err != nil {
 		return err
 	}
 	backup := client.Backup{Input: input, DataBytes: source.dataBytes, RoleSettings: source.roleSettings, SearchPaths: source.searchPaths}
 	if err := api.Restore(ctx, name, backup, os.Stderr); err != nil {
 		return fmt.Errorf("restore %s: %w", name, err)
 	}
-	fmt.Printf("Restored the %s of %s from %s. Its cache is unchanged.\n", replaced, name, v.Source)
+	fmt.Printf("Restored the %s of %s from %s.\n", replaced, name, v.Source)
 	return nil
 }
 
