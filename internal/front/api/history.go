@@ -23,7 +23,7 @@ func (a *API) history(w http.ResponseWriter, call stackCall) error {
 	release, _ := state.Release()
 	room := a.Stacks.HistoryRoom(call.id, state)
 	history := client.History{
-		Points: []client.Point{}, KeptFor: max(release.KeepsHistoryFor(), 0),
+		Points: []client.Point{}, KeptFor: max(release.KeepsHistoryFor(), 0), Crowding: verb.Crowding(state),
 		UsedBytes: state.History.Bytes, RoomBytes: room.Bytes, ShortOfDisk: room.AutomaticBytes < room.Bytes,
 	}
 	if squeeze := state.History.Squeeze; squeeze.UnixMS != 0 {
@@ -86,6 +86,9 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 		})
 		if err != nil {
 			return client.End{}, err
+		}
+		if state, _ := a.Stacks.Peek(call.id); len(state.CrowdedOut()) > 0 {
+			fmt.Fprint(events.Stderr(), verb.Crowding(state.State))
 		}
 		end := client.End{Version: done.Release.Version, URL: a.url(call), Undo: done.Undo}
 		if done.Release.Static == "" {

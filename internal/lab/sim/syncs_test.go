@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"tidewell/internal/app"
@@ -14,7 +15,10 @@ type watchedRunner struct {
 	stack.Runner
 	latest  volume.MountOptions
 	flushes int
+	failsAt int // the number of a flush
 }
+
+var errFlush = errors.New("the flush failed")
 
 type watchedMount struct {
 	stack.Mount
@@ -28,7 +32,9 @@ func (r *watchedRunner) Mount(store *volume.Store, log volume.Log, opts volume.M
 }
 
 func (m watchedMount) Flush(context.Context) error {
-	m.runner.flushes++
+	if m.runner.flushes++; m.runner.flushes == m.runner.failsAt {
+		return errFlush
+	}
 	return nil
 }
 

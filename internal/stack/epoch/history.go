@@ -127,7 +127,7 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	if len(excess) == 0 && edit.Add.Cause == "" && !overdue {
 		return nil, refusal
 	}
-	edit.Forget, edit.Squeeze = state.History.Thin(outlived, excess, e.now())
+	edit.Forget, edit.Squeeze = state.Thin(outlived, excess, e.now())
 	return &edit, refusal
 }
 

@@ -40,7 +40,7 @@ func (d *diary) deploy() { d.add(Record{Kind: KindRelease, Release: d.next()}) }
 func (d *diary) point(after time.Duration, cause app.Cause, label string) Point {
 	d.now = d.now.Add(after)
 	edit := Edit{Add: Point{UnixMS: d.now.UnixMilli(), Cause: cause, Label: label}}
-	edit.Forget, edit.Squeeze = d.History.Thin(Outlived(d.History.Points, d.now, app.DefaultHistory), nil, d.now)
+	edit.Forget, edit.Squeeze = d.Thin(Outlived(d.History.Points, d.now, app.DefaultHistory), nil, d.now)
 	d.add(Record{Kind: KindPoint, History: &edit})
 	return d.History.Newest()
 }
@@ -87,11 +87,11 @@ func TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease(t *testing.
 		d.deploy()
 		automatic = append(automatic, d.point(time.Second, app.BeforeDeploy, ""))
 	}
-	require.Equal(t, Points(slices.Concat(asked[300-28:], automatic[298:])), d.History.Points)
+	require.Equal(t, Points(slices.Concat(asked[300-20:], automatic[290:])), d.History.Points)
 	require.Equal(t, Squeeze{UnixMS: d.now.UnixMilli(), Label: "old"}, d.History.Squeeze)
 	needs, err := NeedsOf(Hint{d.State}, nil)
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(needs.Releases), mostReleasesInPoints+KeptReleases)
+	require.LessOrEqual(t, len(needs.Releases), mostReleasesInPoints)
 	for _, p := range d.History.Points {
 		require.True(t, slices.ContainsFunc(needs.Releases, func(r app.Release) bool { return r.Version == p.Version }))
 	}
@@ -142,5 +142,26 @@ func BenchmarkReadState(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(d.History.Points)), "points")
 		})
+	}
+}
+
+func TestNoBoundOnNumberDropsAMarkThatNoVerbHasNamed(t *testing.T) {
+	for _, deploys := range []bool{false, true} {
+		d, named := newDiary(), map[Point]bool{}
+		var marks []Point
+		for range 2 * mostPoints {
+			if marks = append(marks, d.point(time.Second, app.Marked, "nightly")); deploys {
+				d.deploy()
+			}
+			for _, p := range d.CrowdedOut() {
+				named[p] = true
+			}
+			for range 3 {
+				d.point(time.Second, app.AfterWrites, "")
+			}
+			for _, p := range marks {
+				require.NotEqual(t, named[p], slices.Contains(d.History.Points, p))
+			}
+		}
 	}
 }

@@ -44,7 +44,8 @@ func NotForArchive(points []Point, bases []uint64) (ids []uint64) {
 }
 
 // beyondBounds leaves room for one more point. Automatic ones go first, but for the newest, and then the oldest.
-func beyondBounds(points []Point) (excess []Point) {
+// The recent releases count, whether points name them or not.
+func (s State) beyondBounds(points []Point) (excess []Point) {
 	var spared, others []Point
 	for i, p := range slices.Backward(points) {
 		if p.Cause.Rank() > app.Automatic || i == len(points)-1 {
@@ -54,8 +55,11 @@ func beyondBounds(points []Point) (excess []Point) {
 		}
 	}
 	count, versions := 0, map[int]bool{}
+	for _, release := range s.Releases {
+		versions[release.Version] = true
+	}
 	for _, p := range append(spared, others...) {
-		if count+1 < mostPoints && (versions[p.Version] || len(versions)+1 < mostReleasesInPoints) {
+		if count+1 < mostPoints && (versions[p.Version] || len(versions) < mostReleasesInPoints) {
 			count, versions[p.Version] = count+1, true
 		} else {
 			excess = append(excess, p)
@@ -64,11 +68,19 @@ func beyondBounds(points []Point) (excess []Point) {
 	return excess
 }
 
+// CrowdedOut lists the marks and ways back that the bounds on number are about to drop.
+func (s State) CrowdedOut() []Point {
+	current, _ := s.Release()
+	next := Point{Version: current.Version}
+	return slices.DeleteFunc(s.beyondBounds(append(slices.Clip(s.History.Points), next)), func(p Point) bool { return p.Cause.Rank() == app.Automatic })
+}
+
 // Thin returns all that an Edit forgets: the outlived points, those that have no room, and those beyond the bounds on number.
 // The Squeeze, which is zero if all go in their time, tells of the last two kinds.
-func (h History) Thin(outlived []uint64, excess []Point, now time.Time) (forget []uint64, squeeze Squeeze) {
+func (s State) Thin(outlived []uint64, excess []Point, now time.Time) (forget []uint64, squeeze Squeeze) {
+	h := s.History
 	rest := slices.DeleteFunc(slices.Clone(h.Points), func(p Point) bool { return slices.Contains(outlived, p.ID) || slices.Contains(excess, p) })
-	excess = append(beyondBounds(rest), excess...)
+	excess = append(s.beyondBounds(rest), excess...)
 	for _, p := range h.Points {
 		if slices.Contains(outlived, p.ID) {
 			forget = append(forget, p.ID)

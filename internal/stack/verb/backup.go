@@ -109,7 +109,9 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 	if err != nil {
 		return err
 	}
-	markBefore(ctx, v, app.BeforeRestore, backup.Notes)
+	if err := markBefore(ctx, v, app.BeforeRestore, backup.Notes); err != nil {
+		return err
+	}
 	v.SetQuota(host.RestoreRoom * limit)
 	defer v.SetQuota(limit)
 	backup.Notes, backup.Flush = v.Gated(ctx, backup.Notes), v.Flush

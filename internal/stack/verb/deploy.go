@@ -42,6 +42,9 @@ func Deploy(ctx context.Context, m *stack.Manager, id app.ID, edit func(current 
 		return app.Release{}, err
 	}
 	release, err := deploy(ctx, v, edit, opts)
+	if err == nil {
+		tell(opts.Out, Crowding(v.State()))
+	}
 	if err == nil && opts.MarkAfter {
 		if await, err := v.Mark(ctx, app.AfterDeploy, ""); err == nil { // nothing fails the deploy now
 			_, _ = await()
@@ -69,7 +72,9 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	if err := cmp.Or(service.CheckPort(next), v.AcceptsRelease(next)); err != nil {
 		return app.Release{}, err
 	}
-	markBefore(ctx, v, app.BeforeDeploy, opts.Out)
+	if err := markBefore(ctx, v, app.BeforeDeploy, opts.Out); err != nil {
+		return app.Release{}, err
+	}
 	next.StampAs(current.Version + 1)
 	next.Untried = opts.NoStart
 	if opts.NoStart || next.Static != "" {

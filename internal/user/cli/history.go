@@ -33,7 +33,7 @@ func (v *historyVerb) Run(ctx context.Context, api *client.Client) error {
 	default:
 		fmt.Fprintf(os.Stderr, "Points are kept for %s, and take %s of their %s.\n",
 			units.HumanDuration(history.KeptFor), units.BytesSize(float64(history.UsedBytes)), units.BytesSize(float64(history.RoomBytes)))
-		warnOfShortDisk(history)
+		warnOfLackOfRoom(history)
 		if !history.Squeezed.IsZero() {
 			fmt.Fprintf(os.Stderr, "Points last went early, for lack of room, at %s.\n", history.Squeezed.Format(pointTime))
 		}
@@ -44,7 +44,8 @@ func (v *historyVerb) Run(ctx context.Context, api *client.Client) error {
 	return err
 }
 
-func warnOfShortDisk(history client.History) {
+func warnOfLackOfRoom(history client.History) {
+	fmt.Fprint(os.Stderr, history.Crowding)
 	if history.ShortOfDisk {
 		fmt.Fprintln(os.Stderr, "A node of the app is short of disk, so automatic points may go early. Marks stay, and writes may be refused.")
 	}

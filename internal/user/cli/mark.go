@@ -17,7 +17,7 @@ func (v *markVerb) Run(ctx context.Context, api *client.Client) error {
 	if err == nil {
 		fmt.Printf("%s is marked %q, as point %d\n", v.App.Name, point.Label, point.ID)
 		history, _ := api.History(ctx, v.App.Name) // the mark stands, whatever comes of this
-		warnOfShortDisk(history)
+		warnOfLackOfRoom(history)
 	}
 	return err
 }

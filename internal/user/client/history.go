@@ -29,6 +29,8 @@ type History struct {
 	RoomBytes int64 `json:"room_bytes"`
 	// ShortOfDisk says that automatic points have less room than that, because of one of the app's nodes.
 	ShortOfDisk bool `json:"short_of_disk,omitempty"`
+	// Crowding names, a line each, the marks that are about to go because there are too many points or releases.
+	Crowding string `json:"crowding,omitempty"`
 	// Squeezed is when points last went for lack of room, and LostLabel the latest that has gone that way.
 	Squeezed  time.Time `json:"squeezed,omitzero"`
 	LostLabel string    `json:"lost_label,omitempty"`

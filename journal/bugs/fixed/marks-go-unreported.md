@@ -9,7 +9,9 @@ Status: fixed. Rank A.
 **Cause.** `beyondBounds` spared only 15 labels, and what it dropped passed for outlived.
 
 **Fix.** Automatic points go first. `History.Thin` is the one place that drops points, and notes any that goes early.
+At first only `history` told of that, afterwards. Now the `mark`, deploy, restore or rewind that crowds a mark out names it.
+The first fix also left the last 10 releases out of the count, so a state could hold 40 and only 2 automatic points. They count again.
 
-**Cost.** An app whose marks name 29 releases keeps only its latest automatic points. Its state can hold 40 releases.
+**Cost.** An app whose marks name 20 older releases keeps automatic points only for its last 10.
 
-**Test.** `TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease`.
+**Test.** `TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease` and `TestNoBoundOnNumberDropsAMarkThatNoVerbHasNamed`.
