@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"tidewell/internal/build"
 	"tidewell/internal/cluster"
@@ -27,6 +28,7 @@ import (
 	"tidewell/internal/stack/renewal"
 	"tidewell/internal/stack/schedule"
 	"tidewell/internal/stack/standby"
+	"tidewell/internal/stack/uptime"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/statefile"
@@ -178,10 +180,12 @@ func (n *node) startStacks() (err error) {
 	machine := stack.Machine{Host: n.host, MountDir: filepath.Join(n.config.Dir, "mounts")}
 	machine.ClearMounts()
 	n.ledgers.LevelOf = n.cluster.Members.LevelOf
+	lived := uptime.Open(filepath.Join(n.config.Dir, "uptime"), time.Now)
+	go lived.Run(n.ctx, n.logger)
 	n.stacks = stack.New(stack.Options{
 		Peers: peers, Groups: n.cluster.Groups, Ledgers: &n.ledgers, Bundles: n.bundles, Standby: copier,
 		Runner: machine, DiskFree: n.cluster.DiskFree, Cramped: n.cluster.Cramped, Platform: n.cluster.Members.PlatformOf, RedisLoads: n.host.RedisLoads,
-		Pace: n.pace, Logger: n.logger, NoStandby: n.config.NoStandby, ArchiveBases: n.archiveBases,
+		Pace: n.pace, Logger: n.logger, NoStandby: n.config.NoStandby, ArchiveBases: n.archiveBases, UnseenTime: lived.Unseen,
 		OnWake: func(w stack.Wake) {
 			n.woke.Store(true)
 			n.metrics.ObserveWake(w)

@@ -40,6 +40,13 @@ func (m *Manager) ClockLead(id app.ID) (lead time.Duration, known bool) {
 	return leads[len(leads)/2], true
 }
 
+func (t ties) UnconfirmedTime(period time.Duration) time.Duration {
+	if m := t.s.manager; m.UnseenTime != nil && len(m.otherReplicas(t.s.ID)) == 0 {
+		return m.UnseenTime(period)
+	}
+	return 0
+}
+
 func serveClock(context.Context, peer.ID, struct{}) (unixMS int64, _ error) {
 	return time.Now().UnixMilli(), nil
 }

@@ -66,6 +66,8 @@ type Options struct {
 	Cramped func(peer.ID) bool
 	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.
 	ArchiveBases func(app.ID) ([]uint64, bool)
+	// UnseenTime, if set, is that of the node's uptime.Log.
+	UnseenTime func(period time.Duration) time.Duration
 	// Platform, if set, returns what a node's images run on, or zero if that is not known.
 	Platform func(peer.ID) uint64
 	// RedisLoads is that of host.Host.

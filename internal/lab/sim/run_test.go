@@ -128,7 +128,7 @@ func newRun(w *sim.World, id group.ID, cfg sim.Config) *run {
 	p := r.Node(1).Process()
 	ctx, cancel := within(p, time.Minute)
 	defer cancel()
-	if err := p.Groups.Create(ctx, id, firstVoters); err != nil {
+	if err := p.Groups.Create(ctx, id, firstVoters[:min(len(firstVoters), cfg.Size)]); err != nil {
 		w.Failf("create: %v", err)
 	}
 	w.Sleep(time.Second)

@@ -102,7 +102,8 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	}
 	state := e.State()
 	release, deployed := state.Release()
-	outlived, overdue := ledger.Outlived(state.History.Points, now, release.KeepsHistoryFor()), state.HistoryIsOverdue(now)
+	period := release.KeepsHistoryFor()
+	outlived, overdue := ledger.Outlived(state.History.Points, now, period+e.node.UnconfirmedTime(period)), state.HistoryIsOverdue(now)
 	if !deployed || release.KeepsHistoryFor() == app.NoHistory {
 		bases, archived := e.node.ArchiveBases()
 		if !deployed || !archived {
@@ -111,7 +112,7 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 			return nil, ErrNoHistory
 		}
 		outlived = ledger.NotForArchive(state.History.Points, bases)
-		overdue = len(outlived) > 0
+		overdue = true
 	}
 	space := e.node.HistoryRoom(state)
 	excess, bytes, err := e.tenure.Machine().Fit(state, space)
@@ -124,7 +125,7 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	} else if cause != "" {
 		edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}
 	}
-	if len(excess) == 0 && edit.Add.Cause == "" && !overdue {
+	if len(excess) == 0 && edit.Add.Cause == "" && (len(outlived) == 0 || cause == "" && !overdue) {
 		return nil, refusal
 	}
 	edit.Forget, edit.Squeeze = state.Thin(outlived, excess, e.now())

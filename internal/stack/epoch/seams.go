@@ -75,6 +75,8 @@ type Node interface {
 	HistoryRoom(ledger.State) ledger.Room
 	// ArchiveBases returns the points that uploads build on, and whether the node has an archive.
 	ArchiveBases() (bases []uint64, archived bool)
+	// UnconfirmedTime returns how far the clock may have jumped ahead within a period, if there is no other replica to ask.
+	UnconfirmedTime(period time.Duration) time.Duration
 	// ClockLead asks the other replicas how far this node's clock is ahead.
 	ClockLead() (lead time.Duration, known bool)
 	// IsAlone reports whether no other replica could take the stack.

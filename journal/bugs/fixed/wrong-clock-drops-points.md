@@ -16,6 +16,6 @@ If none does, the median dates and ages the points, and with fewer than three cl
 | Count at most a day for each gap between points | A sleeping app would need a record every day |
 
 **Cost.** One round trip, or 1 s if nobody answers, in a sleep or mark that thins the history. A node whose clock stays ahead seals its sleeping stacks again at every chore, in vain.
-An app with one replica still depends on one clock.
+An app with one replica [was mended later](lone-clock-drops-marks.md).
 
 **Test.** `TestAPointExpiresOnlyByTheClocksOfAMajority`, in the simulation, where the others' answers make the home's clock fast. It fails without the question. No test has a slow home, and no real clock was moved.
