@@ -45,6 +45,13 @@ func (v Visit) Borrow(ctx context.Context, origin ledger.Origin) (adopted func(c
 	}, nil
 }
 
+// Adopted waits until a quorum of a fork's replicas has its volumes.
+func (v Visit) Adopted(ctx context.Context) error {
+	replicas := v.user.manager.Replicas(v.user.ID)
+	_, err := v.user.manager.askForLoan(ctx, adoptedCall, loan{v.user.ID, v.State().Origin}, replicas, len(replicas)/2+1, 0)
+	return err
+}
+
 // askForLoan returns the nodes that have answered a call well. The rest get patience once those are enough, and include this one.
 func (m *Manager) askForLoan(ctx context.Context, call string, asked loan, nodes []peer.ID, enough int, patience time.Duration) (done []peer.ID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, loanTimeout)

@@ -43,3 +43,18 @@ func TestARestoreKeepsADurableRedis(t *testing.T) {
 	c.Tidewell("restore", "shop", saved, "--yes")
 	require.Equal(t, "waiting", c.Tidewell("redis", "shop", "get", "job"))
 }
+
+func TestAForkThatFailsAfterItsRecordCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
+	c.Deploy("shop", harness.Folder(t, map[string]string{"index.html": "hello"}))
+	c.Tidewell("run", "shop", "touch", "/data/word-first")
+	c.Sleep("shop")
+	c.Arm(c.Nodes[0], "fork.committed", "kill")
+	c.Refused("fork", "shop", "copy")
+	c.Restart(c.Nodes[0])
+	require.Contains(t, c.Refused("fork", "shop", "copy", "--ttl", "1d"), "of that name already")
+	c.Tidewell("fork", "shop", "copy")
+	require.Contains(t, c.Refused("fork", "shop", "copy"), "of that name already")
+	require.Equal(t, "word-first", wordsOf(c, "copy"))
+}

@@ -98,7 +98,8 @@ func (a *API) fork(w http.ResponseWriter, call stackCall) error {
 func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, first app.Release, _ error) {
 	ctx := call.Context()
 	if own, _ := a.Stacks.Peek(call.id); !own.IsBlank() { // which is not to be claimed for nothing
-		return origin, first, verb.ErrNameTaken
+		first, _ = own.Release()
+		return own.Origin, first, a.resumeFork(call, order, own.State)
 	}
 	parent, err := a.Stacks.Confirmed(ctx, order.Parent)
 	if err != nil {
@@ -133,6 +134,30 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 		return origin, first, err
 	}
 	return origin, first, verb.Fork(ctx, a.Stacks, call.id, origin, first.WithOff(app.Activities...))
+}
+
+// resumeFork finishes a fork that has just failed after its record, if it is what the order would make.
+func (a *API) resumeFork(call stackCall, order forkOrder, own ledger.State) error {
+	if own.Origin.Parent != order.Parent || !verb.IsUnfinishedFork(own) {
+		return verb.ErrNameTaken
+	}
+	parent, err := a.Stacks.Confirmed(call.Context(), order.Parent)
+	if err != nil {
+		return err
+	}
+	asked, err := parent.History.Find(app.ParseMoment(order.At, time.Now()))
+	if err != nil {
+		return err
+	}
+	made, first := own.Origin.Point(), own.Releases[0]
+	var ttl time.Duration
+	if own.Origin.ExpiresUnix != 0 {
+		ttl = time.Unix(own.Origin.ExpiresUnix, 0).Sub(first.Created)
+	}
+	if asked.Data != made.Data || asked.DB != made.DB || asked.Version != made.Version || (ttl == 0) != (order.TTL == 0) || (ttl-order.TTL).Abs() > time.Minute {
+		return fmt.Errorf("%w; it is a fork that was cut short, which `--at %d` with its own --ttl finishes", verb.ErrNameTaken, made.ID)
+	}
+	return verb.FinishFork(call.Context(), a.Stacks, call.id)
 }
 
 func describeOrigin(origin ledger.Origin) (described client.Origin) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
@@ -77,9 +78,35 @@ func Fork(ctx context.Context, m *stack.Manager, id app.ID, origin ledger.Origin
 		}
 	}
 	failpoint.Hit("fork.committed")
+	return finishFork(ctx, v, adopted)
+}
+
+// IsUnfinishedFork reports whether a fork lacks the point with which Fork ends, and is too young to have lost it.
+func IsUnfinishedFork(s ledger.State) bool {
+	first, _ := s.Release()
+	return s.Origin.Parent != "" && first.Version == 1 && time.Since(first.Created) < min(time.Hour, first.KeepsHistoryFor()) &&
+		s.History.Squeeze.UnixMS == 0 && !slices.ContainsFunc(s.History.Points, func(p ledger.Point) bool { return p.Cause == app.AtFork })
+}
+
+// FinishFork does what Fork does after its record.
+func FinishFork(ctx context.Context, m *stack.Manager, id app.ID) error {
+	v, err := m.Visit(ctx, id, stack.ToFork)
+	if err != nil {
+		return err
+	}
+	defer v.Leave()
+	if !IsUnfinishedFork(v.State()) {
+		return ErrNameTaken
+	}
+	return finishFork(ctx, v, v.Adopted)
+}
+
+func finishFork(ctx context.Context, v stack.Visit, adopted func(context.Context) error) error {
 	if err := adopted(ctx); err != nil {
 		return fmt.Errorf("the fork is recorded, but too few replicas have it yet: %w", err)
 	}
-	_, _ = v.Mark(ctx, app.AtFork, "") // so that it can be rewound to its beginning
+	if await, err := v.Mark(ctx, app.AtFork, ""); err == nil { // so that it can be rewound to its beginning
+		_, _ = await()
+	}
 	return nil
 }
