@@ -13,7 +13,10 @@ A crash between a candidate's write in a persisted folder and the undoing leaves
 
 **Changed tests, as a second model read them.** Those of the open bugs, the archive's faults and the visitors' address are as strict. These are weaker, and need mending:
 
-- `TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease` allows 40 releases for 30, and wants 2 automatic points for 10.
-- The stand-ins for two scripts on short disks and old releases use no real disk.
-- The test of an app that came and went no longer shows that a whole restore leaves it out.
 - `TestNoFileChangesWhileAnotherProgramHasTheVolume` holds no file open.
+
+Three more were weaker, and are mended:
+
+- `TestManyDeploysAndLabelsPushOutNeitherARecentLabelNorItsRelease` again allows 30 releases, and wants 10 automatic points.
+- The scripts on short disks and old releases run on real nodes again, with their sizes: `TestMarksOutlastADiskThatTheyMakeShort` and `TestMarkedReleasesKeepToTheHistorysRoom`. The first now accepts a refused mark, and wants every confirmed one.
+- The test of an app that came and went again shows that a whole restore leaves it out, and `TestAWholeRestoreLeavesOutAnAppThatCameAndWent` does so on a node.

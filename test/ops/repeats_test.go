@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 
@@ -57,4 +58,20 @@ func TestAForkThatFailsAfterItsRecordCanBeRepeated(t *testing.T) {
 	c.Tidewell("fork", "shop", "copy")
 	require.Contains(t, c.Refused("fork", "shop", "copy"), "of that name already")
 	require.Equal(t, "word-first", wordsOf(c, "copy"))
+}
+
+func TestAWholeRestoreLeavesOutAnAppThatCameAndWent(t *testing.T) {
+	t.Parallel()
+	old, archive := startArchiving(t, harness.Options{Nodes: 1})
+	old.Deploy("brief", harness.Folder(t, map[string]string{"index.html": "hello"}))
+	awaitArchived(old, "brief")
+	old.Tidewell("destroy", "brief", "--yes")
+	old.Tidewell("domains", "add", "shop", "shop.example")
+	awaitArchived(old, "shop")
+	awaitDomains(old, 1)
+	held, err := old.API(old.Live()).ListArchive(old.Context(), client.ArchiveSource{From: archive, OwnToo: true})
+	require.NoError(t, err)
+	require.Len(t, held.Held, 2)
+	require.Len(t, held.Apps, 1)
+	require.Equal(t, "shop", held.Apps[0].ID.Name())
 }

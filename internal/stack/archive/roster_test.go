@@ -93,6 +93,8 @@ func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
 		require.Equal(t, map[app.ID]Fate{"brief.a": Live, "unlucky.a": Live}, fates(t, a, before))
 		after := roll(t, a, Roster{}, directory.Retirements{"app/brief": {"brief.a"}})
 		require.Equal(t, map[app.ID]Fate{"brief.a": Destroyed, "unlucky.a": Lost}, fates(t, a, after))
+		require.True(t, Choose(catalog(t, a.lineage, before))["brief"].IsDue())
+		require.False(t, Choose(catalog(t, a.lineage, after))["brief"].IsDue(), "a whole restore would bring it back")
 	})
 }
 
