@@ -150,3 +150,21 @@ func TestARestoreKeepsTheConstantsOfACheck(t *testing.T) {
 	_, err = s.database().Exec(s.context(), "INSERT INTO t VALUES ('2020-01-02 00:00+00')")
 	require.NoError(t, err)
 }
+
+// The function refuses as pgvector's IVFFlat does, which Debian 12 lacks.
+func TestAnIndexThatNeedsMoreMemoryToBuildIsSavedAndRestored(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE FUNCTION hungry(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+			IF pg_size_bytes(current_setting('maintenance_work_mem')) < 7e8 THEN RAISE program_limit_exceeded USING MESSAGE = 'raise maintenance_work_mem'; END IF;
+			RETURN n;
+		END $$;
+		SET maintenance_work_mem = '1GB'; CREATE TABLE t AS SELECT 1 AS n; CREATE INDEX large ON t (hungry(n))`)
+	require.NoError(t, err)
+	var dump bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	_, err = s.database().Exec(s.context(), "DROP INDEX large")
+	require.NoError(t, err)
+}

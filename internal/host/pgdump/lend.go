@@ -38,6 +38,6 @@ func (l *Loader) executeWithLentPath(ctx context.Context, statement string) erro
 	if err := l.conn.Exec(ctx, lend).Close(); err != nil {
 		return err
 	}
-	err = l.execute(ctx, statement)
+	err = l.executeWithEnoughMemory(ctx, statement)
 	return cmp.Or(l.conn.Exec(ctx, takeBack).Close(), err)
 }

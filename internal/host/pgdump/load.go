@@ -172,7 +172,7 @@ func (l *Loader) saysNothingNew(statement string) bool {
 
 // try runs a statement, and returns its error unless the dump can do without it.
 func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Regexp) error {
-	err := l.execute(ctx, statement)
+	err := l.executeWithEnoughMemory(ctx, statement)
 	refusal, refused := verdict(err)
 	// A definition may compute after all, as when it inlines a function.
 	if refused && !l.inTransaction() && l.mode == defining && !needless.MatchString(statement) {
