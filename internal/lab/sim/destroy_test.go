@@ -1,0 +1,46 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/known"
+	"tidewell/internal/stack/verb"
+)
+
+// Stalled disks stand in for full ones. The home is cut off between its look at the others and their deletion.
+func TestADestroyWithoutItsRecordDeletesNothingLater(t *testing.T) {
+	var destroyed, marked, later error
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home, other := l.Node(1).Process(), l.Node(2).Process()
+		stall := func(by time.Duration) {
+			l.Node(2).SlowSyncs(by)
+			l.Node(3).SlowSyncs(by)
+		}
+		destroying := true
+		peer.Handle(managerOf(l.Node(3).Process()).Peers, "stack.known-revision", func(_ context.Context, from peer.ID, _ app.ID) (uint64, error) {
+			if l.Node(3).Sleep(100 * time.Millisecond); from == 1 && destroying {
+				l.CutOff(1)
+			}
+			return 0, nil
+		})
+		stall(time.Minute)
+		destroyed, destroying = verb.Destroy(home.Ctx, managerOf(home), stackID), false
+		stall(0)
+		l.Sleep(5 * time.Minute)
+		_, marked = verb.Mark(other.Ctx, managerOf(other), stackID, app.Marked, "afterwards")
+		l.Heal()
+		l.Sleep(time.Hour)
+		_, later = managerOf(other).Confirmed(other.Ctx, stackID)
+	})
+	require.Error(t, destroyed)
+	known.Bug(t, "destroy-on-full-disks-not-fenced", func(t known.T) {
+		assert.False(t, marked == nil && later != nil, "the app confirmed a mark, and was then deleted")
+	})
+}
