@@ -172,6 +172,7 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
+| [destroy-on-full-disks-not-fenced](bugs/open/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app can serve again, and is deleted when the cut heals. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
@@ -213,6 +214,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for sidekiq-cron, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
+| [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, truncates a table without pause, or indexes a function that needs a search path which only its sessions set. | open |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
@@ -280,6 +282,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
 | [live-app-archived-as-destroyed](bugs/fixed/live-app-archived-as-destroyed.md) | A | The archive called a live app destroyed, and a whole restore left it out. | fixed |
+| [lone-clock-drops-marks](bugs/fixed/lone-clock-drops-marks.md) | A | A clock that jumped ahead dropped the marks of an app with one replica. | fixed |
 | [lone-voter-condemned](bugs/fixed/lone-voter-condemned.md) | A | A lone node gave up its replica for the empty one of a node that had just joined. | fixed |
 | [long-deploy-loses-files](bugs/fixed/long-deploy-loses-files.md) | A | A deploy whose release command takes over an hour loses its files on every replica. | fixed |
 | [lost-link-restores-earlier-point](bugs/fixed/lost-link-restores-earlier-point.md) | A | The loss of an app's newest link passed as an earlier point | fixed |
@@ -441,6 +444,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
 | [removed-domain-returns](bugs/fixed/removed-domain-returns.md) | B | A removed domain came back after `destroy` and `restore-cluster --app`. | fixed |
 | [request-overtakes-timer-query](bugs/fixed/request-overtakes-timer-query.md) | B | The first request after a wake overtook a due timer that waited for a query, and got the old value. | fixed |
+| [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
@@ -563,6 +567,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
+| [cut-fork-cannot-be-repeated](bugs/fixed/cut-fork-cannot-be-repeated.md) | C | A fork that failed after its record could not be repeated. | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [cut-undo-keeps-name](bugs/fixed/cut-undo-keeps-name.md) | C | A crash while a failed restore or first deploy was undone kept its name from being used. | fixed |
 | [damage-looks-like-wrong-key](bugs/fixed/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object was reported as a wrong key. | fixed |
@@ -593,6 +598,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
+| [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
@@ -606,6 +612,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [package-json-refused](bugs/fixed/package-json-refused.md) | C | A `package.json` that npm takes was refused with an error about a Go struct. | fixed |
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
+| [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
 | [recheck-deadlocks-node](bugs/fixed/recheck-deadlocks-node.md) | C | One bad block could deadlock a node, which then ignored SIGTERM. | fixed |
@@ -623,6 +630,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [saved-image-cannot-wake](bugs/fixed/saved-image-cannot-wake.md) | C | A save took state that no wake could rebuild, so the app lost its memory with no stop signal. | fixed |
 | [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
+| [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
