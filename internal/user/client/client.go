@@ -109,9 +109,10 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	reported := &Error{Status: resp.StatusCode}
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(reported) != nil || reported.Message == "" {
 		reported.Message = fmt.Sprintf("%s answered %s: check that this is a node's --api address", req.URL.Host, resp.Status)
-		if resp.StatusCode == http.StatusServiceUnavailable { // a node's answer, on all its ports, until it is ready
+		switch resp.StatusCode {
+		case http.StatusServiceUnavailable: // a node's answer, on all its ports, until it is ready
 			reported.Message = fmt.Sprintf("%s answered %s: a node that is still joining its cluster does that, and its log says what it waits for", req.URL.Host, resp.Status)
-		} else if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusMethodNotAllowed {
+		case http.StatusNotFound, http.StatusMethodNotAllowed:
 			reported.Message += "; if it is, " + upgradeAdvice
 		}
 	} else if strings.HasPrefix(reported.Message, "json: unknown field") {
