@@ -117,6 +117,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	c.Directory = directory.New(members, c.Groups)
 	c.Directory.CatchUp(ctx)
+	c.seekVouchers(ctx)
 	c.Placement = placement.New(members)
 	if err := c.finishFounding(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())

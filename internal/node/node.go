@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -124,6 +125,9 @@ func Run(ctx context.Context, config Config) error {
 	failure := context.Cause(n.cluster.Context())
 	grace, cancel := context.WithTimeout(n.cluster.Context(), config.ShutdownGrace)
 	defer cancel()
+	var vouching sync.WaitGroup
+	defer vouching.Wait()
+	vouching.Go(func() { n.cluster.FinishVouching(grace) })
 	n.stacks.Close(grace)
 	doors.drain(grace, n.cluster.Peers)
 	n.stacks.AwaitStoppingHomes(grace)

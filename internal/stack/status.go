@@ -36,6 +36,8 @@ type Status struct {
 	Unconfirmed bool
 	// Awaited then lists the nodes that have yet to vouch for a replica's disk.
 	Awaited []peer.ID
+	// RolledBack says that such a disk has lost writes for certain.
+	RolledBack bool
 	// Full has a sentence for each volume that has no room.
 	Full []string
 	// Outdated says that the stack waits to be renewed. Only its home knows.
@@ -57,7 +59,7 @@ func (m *Manager) Status(ctx context.Context, id app.ID) (Status, error) {
 	status, err := m.Summary(id)
 	status.Behind, status.Unconfirmed = behind, !confirmed
 	if err == nil && !confirmed {
-		status.Awaited, err = m.Groups.Awaited(ctx, directory.GroupID(id))
+		status.Awaited, status.RolledBack, err = m.Groups.Awaited(ctx, directory.GroupID(id))
 	}
 	return status, err
 }

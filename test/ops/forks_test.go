@@ -89,6 +89,18 @@ func TestANodeWithAnOldDiskServesNothingUntilTheOneThatKnowsBetterIsBack(t *test
 	}
 }
 
+func TestAnAppOnADiskThatIsKnownToBeOldNeedsRecover(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	rolledBack, knowing, unaware := rollBack(t, c, func() {}, keepMarks)
+	awaitDown(c, rolledBack, unaware)
+	require.Contains(t, c.Tidewell("status", "hello"), "GONE BACK IN TIME")
+	c.Tidewell("remove", knowing.Name, "--yes")
+	require.Contains(t, c.Tidewell("recover", "--all", "--yes"), "hello: recovered")
+	c.GetPatiently(unaware, "hello", "/")
+	require.Equal(t, "base", c.SQL("hello", allNotes))
+}
+
 func TestAfterAPowerLossStatusNamesTheCommandThatGivesUpALostNode(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})

@@ -85,7 +85,7 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 	}
 	r.Reserve.Spend()
 	partner := r.partner()
-	if err := r.Groups.Salvage(id, r.Members.Removed, partner, slices.Concat(standing.Lost, standing.Rivals)...); err != nil {
+	if err := r.Groups.Salvage(id, r.Members.Removed, partner, standing.Unfit()...); err != nil {
 		return struct{}{}, err
 	}
 	r.Logger.Warn("recovered a group from this node's copy, on the operator's order; its last writes may be missing", "group", id)

@@ -215,6 +215,7 @@ func (cs *checks) begin(s *slot, farewell []peer.ID) {
 			cs.end(s.id, false, nil)
 			return
 		}
+		own.Logless = s.logless
 		question := wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}
 		nodes := slices.Compact(slices.Sorted(slices.Values(append(own.Members.All(), farewell...))))
 		if own.Presence == wire.Destroyed {

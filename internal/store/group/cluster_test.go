@@ -47,6 +47,7 @@ type node struct {
 	host           atomic.Pointer[group.Host]
 	onDisk         atomic.Pointer[func(op, path string) error]
 	onOpen         atomic.Pointer[func()] // runs as a machine is opened
+	cutFrom        atomic.Uint64          // a node that its messages do not reach
 	offline, gone  atomic.Bool
 	atFloor        atomic.Bool // it has no room for new replicas
 	added, removed atomic.Int64
@@ -146,7 +147,7 @@ func (n *node) reaches(to peer.ID) bool {
 	c := n.cluster
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.cut[n.id] && !c.cut[to] && n.host.Load() != nil && c.nodes[to] != nil && c.nodes[to].host.Load() != nil
+	return n.cutFrom.Load() != uint64(to) && !c.cut[n.id] && !c.cut[to] && n.host.Load() != nil && c.nodes[to] != nil && c.nodes[to].host.Load() != nil
 }
 
 func (n *node) Send(to peer.ID, _ group.ID, payload []byte) {

@@ -130,14 +130,19 @@ func (s *slot) clearLitter() error {
 	return err
 }
 
-// create makes an empty replica, if this node has never had one.
-func (s *slot) create(voters []peer.ID, boots []uint64) error {
+// create makes an empty replica, if this node has never had one. Unless that is sure, it begins in doubt.
+func (s *slot) create(voters []peer.ID, boots []uint64, sure bool) error {
 	if s.hasHad() {
 		return s.syncName()
 	}
 	founding := core.Founding(voters)
 	if err := founding.Validate(); err != nil || !founding.Members.Votes(s.host.opts.Self) {
 		return fmt.Errorf("create replica: voters %v are invalid or lack this node", voters)
+	}
+	if !sure {
+		s.mu.Lock()
+		s.doubt = &doubt{heard: reports{}}
+		s.mu.Unlock()
 	}
 	staged, err := s.stage(newSuffix)
 	if err == nil {
@@ -180,10 +185,10 @@ func (s *slot) publish(staged string, log *wal.Contents) error {
 		return err
 	}
 	s.mu.Lock()
-	if s.onDisk && !s.logLost {
-		s.noteStored(log)
-	} else {
+	if s.logLost {
 		s.trust(log)
+	} else {
+		s.noteStored(log)
 	}
 	s.setOnDisk(true)
 	s.logLost, s.machineLost, s.nameUnsynced, s.failure = false, false, true, nil

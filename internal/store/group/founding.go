@@ -62,6 +62,15 @@ func (h *Host) missedCreate(from peer.ID, m *wire.Message) bool {
 		return false
 	}
 	_, hadLog := h.opts.Marks.Get(m.Group)
-	mayKnowBetter := func(id peer.ID) bool { return id != h.opts.Self && id != from && !h.opts.Gone(id) }
+	mayKnowBetter := func(id peer.ID) bool {
+		return id != h.opts.Self && id != from && !h.opts.Gone(id) && !slices.Contains(m.Status.Logless, id)
+	}
 	return !hadLog && (slices.Contains(m.Boots, h.boot) || !slices.ContainsFunc(m.Status.Members.Voters, mayKnowBetter))
+}
+
+// logless returns the nodes that show no trace of the group.
+func (r reports) logless() []peer.ID {
+	return slices.DeleteFunc(r.nodes(), func(id peer.ID) bool {
+		return r[id].Presence != wire.Absent || r[id].Removed || r[id].Members.Index > 0
+	})
 }

@@ -72,6 +72,23 @@ func TestAVoterWhoseDiskPredatesTheCreationDoesNotBeginEmpty(t *testing.T) {
 	}
 }
 
+func TestTwoVotersWithoutALogAreFilledByTheThirdAndNeverOutvoteIt(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		c.nodes[3].losePower(1)
+		c.create(1, 2, 3)
+		c.write(1, 0, 2)
+		c.nodes[2].losePower(1)
+		c.nodes[2].disk = disk.NewMemory()
+		c.nodes[2].start()
+		c.nodes[3].start()
+		time.Sleep(time.Minute)
+		c.write(3, 2, 1)
+		c.requireDormant()
+		c.requireRecords(2, 3)
+	})
+}
+
 // meet has the nodes share another group, as they do the directory's.
 func (c *cluster) meet() {
 	require.NoError(c.t, c.host(1).Create(c.ctx(), "shard", []peer.ID{1, 2, 3}))

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wire"
@@ -32,6 +34,8 @@ func (h *Host) dispatch(from peer.ID, m *wire.Message) {
 		s = h.ensure(ID(m.Group))
 	}
 	switch {
+	case m.Kind == wire.Report && m.Of != 0:
+		h.surveys.hear(m.Of, m)
 	case m.Kind == wire.Report:
 		if s != nil {
 			s.hearReport(from, m)
@@ -40,9 +44,12 @@ func (h *Host) dispatch(from peer.ID, m *wire.Message) {
 	case s == nil:
 		h.send(from, &wire.Message{Kind: wire.Report, Group: m.Group, Round: surveyRound(m), Status: &wire.Status{}})
 	case creates:
-		s.answerAfter(from, m, func() error { return s.create(m.Status.Members.Voters, m.Boots) })
+		s.answerAfter(from, m, func() error {
+			return s.create(m.Status.Members.Voters, m.Boots, m.Kind == wire.Create || slices.Contains(m.Boots, h.boot))
+		})
 	case m.Kind == wire.Ask:
 		s.answerAsk(from, m)
+		h.relayAsk(from, m)
 	case m.Kind == wire.Destroy:
 		s.answerAfter(from, m, func() error { return s.destroy(m.Status) })
 	case m.Kind == wire.Offer:

@@ -25,6 +25,7 @@ func (s *slot) reconcile(got reports) bool {
 		return true // with no member to ask, a damaged replica waits until one calls
 	}
 	s.noteMissedMembers(own.Members, got)
+	s.logless = got.logless()
 	s.contend(got, rivals)
 	if !members.Has(self) {
 		// Until a quorum of its heirs knows that they are on their own, they may need its vote.
@@ -38,7 +39,7 @@ func (s *slot) reconcile(got reports) bool {
 		return false
 	}
 	var silent, led, missedChange bool
-	differ := s.doubt != nil && len(s.awaited()) == 0
+	differ := s.doubt != nil && !s.mayHaveForgotten().Unbounded
 	for _, id := range members.All() {
 		status := got[id]
 		if !got.answered(id) {

@@ -46,6 +46,7 @@ type slot struct {
 	heirs       *wal.Members // of a removed replica; nil until read
 	lastMembers wal.Members  // whom to ask while the log is unread, or if it is lost with its header
 	missed      *wal.Members // the newest members that other nodes have named
+	logless     []peer.ID    // see wire.Status
 	stored      *wire.Status // of the unloaded replica; nil until read
 	mandate     core.Mandate // of a replica that has rested, until it is loaded
 	doubt       *doubt       // nil unless its log may be an old one

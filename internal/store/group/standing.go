@@ -19,12 +19,17 @@ type Standing struct {
 	Lost []peer.ID `cbor:"4,keyasint,omitempty"`
 	// Rivals lists the members that hold another history. Only Consult knows them.
 	Rivals []peer.ID `cbor:"5,keyasint,omitempty"`
+	// Forgetful lists the members that have lost entries which no other has. Only Consult knows them.
+	Forgetful []peer.ID `cbor:"6,keyasint,omitempty"`
 }
 
-// Stranded reports whether the replica's members have no quorum without those that are gone, lost or rivals.
+// Unfit returns the members that answer, but do not count.
+func (s Standing) Unfit() []peer.ID { return slices.Concat(s.Lost, s.Rivals, s.Forgetful) }
+
+// Stranded reports whether the replica's members have no quorum without those that are gone or unfit.
 func (s Standing) Stranded(gone func(peer.ID) bool) bool {
 	return !s.Members.Quorum(func(id peer.ID) bool {
-		return !gone(id) && !slices.Contains(s.Lost, id) && !slices.Contains(s.Rivals, id)
+		return !gone(id) && !slices.Contains(s.Unfit(), id)
 	})
 }
 
@@ -42,10 +47,10 @@ func (h *Host) Standing(id ID) (Standing, error) {
 
 // Consult is Standing once the members that are not gone have been asked about their replicas, and changes that this one missed.
 func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Standing, error) {
-	var lost, rivals []peer.ID
+	var lost, rivals, forgetful []peer.ID
 	for asked := uint64(0); ; {
 		standing, err := h.Standing(id)
-		if standing.Lost, standing.Rivals = lost, rivals; err != nil || standing.Members.Index <= asked {
+		if standing.Lost, standing.Rivals, standing.Forgetful = lost, rivals, forgetful; err != nil || standing.Members.Index <= asked {
 			return standing, err
 		}
 		s := h.find(id)
@@ -62,7 +67,11 @@ func (h *Host) Consult(ctx context.Context, id ID, gone func(peer.ID) bool) (Sta
 		opposed := got.takeRivals(own)
 		rivals = opposed.nodes()
 		asked, lost = standing.Members.Index, got.lost(standing.Members)
+		forgetful = slices.DeleteFunc(got.nodes(), func(id peer.ID) bool { return !got[id].Forgot || len(got[id].Awaits) > 0 })
 		s.mu.Lock()
+		if s.forgot() && len(s.awaited()) == 0 {
+			forgetful = append(forgetful, h.opts.Self)
+		}
 		s.noteMissedMembers(own.Members, got)
 		if len(rivals) > 0 && s.onDisk {
 			s.contend(got, opposed)

@@ -108,7 +108,7 @@ func (s *slot) report(to peer.ID, m *wire.Message) {
 		if err != nil {
 			return
 		}
-		status.Awaits = s.awaited()
+		status.Awaits, status.Forgot = s.awaited(), s.forgot()
 		s.host.send(to, &wire.Message{Kind: wire.Report, Group: m.Group, Round: m.Round, Status: &status})
 		if slices.Contains(status.Awaits, to) {
 			s.seekVouchers()

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -30,15 +29,19 @@ func (p pledge) mark() marks.Value {
 	return marks.Value{p.term, uint64(p.vote), p.last.Term, p.last.Index}
 }
 
-func (p pledge) covers(mark marks.Value) bool {
-	term, vote, last := mark[0], peer.ID(mark[1]), wal.Position{Term: mark[2], Index: mark[3]}
-	return !p.last.Before(last) && (p.term > term || p.term == term && (vote == 0 || vote == p.vote))
+func pledgeIn(mark marks.Value) pledge {
+	return pledge{mark[0], peer.ID(mark[1]), wal.Position{Term: mark[2], Index: mark[3]}}
+}
+
+func (p pledge) covers(q pledge) bool {
+	return !p.last.Before(q.last) && (p.term > q.term || p.term == q.term && (q.vote == 0 || q.vote == p.vote))
 }
 
 // doubt is what a replica that may have forgotten has found out so far. Its slot's mu guards it.
 type doubt struct {
 	own     pledge
-	members wal.Members // the newest that anyone has named
+	marked  wal.Position // where its log had ended, if that is known
+	members wal.Members  // the newest that anyone has named
 	heard   reports
 	asking  bool
 }
@@ -53,11 +56,11 @@ func (h *Host) putMark(key string, value marks.Value) {
 
 // noteRead follows each reading of the log.
 func (s *slot) noteRead(log *wal.Contents) {
-	if mark, marked := s.host.opts.Marks.Get(string(s.id)); s.doubt == nil && (!marked || !pledgeOf(log).covers(mark)) {
+	if mark, marked := s.host.opts.Marks.Get(string(s.id)); s.doubt == nil && (!marked || !pledgeOf(log).covers(pledgeIn(mark))) {
 		if marked {
 			s.host.opts.Logger.Warn("replica's log has gone back in time; it waits for the other members", "group", s.id)
 		}
-		s.doubt, s.mandate = &doubt{heard: reports{}}, core.Mandate{}
+		s.doubt, s.mandate = &doubt{heard: reports{}, marked: pledgeIn(mark).last}, core.Mandate{}
 		s.host.checks.add(s.id)
 	}
 	s.noteStored(log)
@@ -95,12 +98,23 @@ func (s *slot) vouchers() []peer.ID {
 	return slices.DeleteFunc(members.All(), func(id peer.ID) bool { return id == opts.Self || !members.Votes(id) || opts.Gone(id) })
 }
 
+// forgot reports whether the log has lost entries for certain, which only a voter that is silent, gone or damaged can have had too.
+func (s *slot) forgot() bool {
+	d := s.doubt
+	if d == nil || !d.own.last.Before(d.marked) || d.members.Quorum(d.heard.holds) {
+		return false
+	}
+	has := func(id peer.ID) bool { return !d.heard[id].Last.Before(d.marked) }
+	unheard := func(id peer.ID) bool { return id != s.host.opts.Self && d.members.Votes(id) && !d.heard.holds(id) }
+	return !slices.ContainsFunc(s.vouchers(), has) && slices.ContainsFunc(d.members.All(), unheard)
+}
+
 // mayHaveForgotten returns the bounds of the doubt.
 func (s *slot) mayHaveForgotten() (most core.Doubt) {
 	if s.doubt == nil {
 		return most
 	}
-	most.Unbounded = len(s.awaited()) > 0
+	most.Unbounded = len(s.awaited()) > 0 || s.forgot()
 	for _, id := range s.vouchers() {
 		status := s.doubt.heard[id]
 		if most.Term = max(most.Term, status.Term); most.Last.Before(status.Last) {
@@ -131,7 +145,7 @@ func (s *slot) hearVouchers(d *doubt, own wire.Status, got reports) {
 	got = maps.Clone(got)
 	delete(got, s.host.opts.Self)
 	for id := range got.takeRivals(own) {
-		got[id] = wire.Status{} // how far another history has come says nothing of this one
+		got[id] = wire.Status{Presence: wire.Held} // how far another history has come says nothing of this one
 	}
 	if maps.Copy(d.heard, got); got.newestMembers().Index > d.members.Index {
 		d.members = got.newestMembers()
@@ -149,6 +163,7 @@ func (s *slot) seekVouchers() {
 	if d.asking = known; !known {
 		return
 	}
+	own.Awaits = s.awaited()
 	question, nodes, members := wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}, s.vouchers(), d.members
 	enough := func(got reports) bool { return members.Quorum(got.holds) || got.newestMembers().Index > members.Index }
 	h.spawn(func() {
@@ -169,14 +184,4 @@ func (s *slot) seekVouchers() {
 			})
 		})
 	})
-}
-
-// Awaited returns the nodes that must answer, or be given up, before all the replicas that answer may vote.
-func (h *Host) Awaited(ctx context.Context, id ID) (nodes []peer.ID, _ error) {
-	_, got, err := h.askMembers(ctx, id)
-	for _, status := range got {
-		nodes = append(nodes, status.Awaits...)
-	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes), err
 }

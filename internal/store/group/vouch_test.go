@@ -16,7 +16,7 @@ func (c *cluster) requireAwaits(awaited peer.ID, waiting ...peer.ID) {
 		g := c.open(id)
 		require.ErrorIs(c.t, g.Lead(c.ctx()), context.DeadlineExceeded, "node %d", id)
 		g.Close()
-		nodes, err := c.host(id).Awaited(c.ctx(), testGroup)
+		nodes, _, err := c.host(id).Awaited(c.ctx(), testGroup)
 		require.NoError(c.t, err)
 		require.Equal(c.t, []peer.ID{awaited}, nodes)
 	}
@@ -105,5 +105,59 @@ func TestThreeOfFourOthersCanVouch(t *testing.T) {
 		require.Error(c.t, g.Lead(c.ctx()))
 		c.nodes[3].start()
 		c.write(1, 1, 1)
+	})
+}
+
+func TestADiskThatIsKnownToBeOldGoesOnOnlyByASalvage(t *testing.T) {
+	t.Parallel()
+	for _, survivor := range []peer.ID{1, 3} {
+		inCluster(t, 3, func(c *cluster) {
+			c.create(1, 2, 3)
+			c.write(1, 0, 2)
+			time.Sleep(time.Minute)
+			c.nodes[3].kill()
+			snapshot := c.nodes[1].disk.Snapshot()
+			c.write(1, 2, 1)
+			c.nodes[2].kill()
+			c.nodes[2].gone.Store(true)
+			c.nodes[1].kill()
+			c.nodes[1].disk = snapshot
+			c.nodes[1].start()
+			c.nodes[3].start()
+			g := c.open(survivor)
+			require.Error(c.t, g.Lead(c.ctx()))
+			g.Close()
+			_, forgot, _ := c.host(survivor).Awaited(c.ctx(), testGroup)
+			require.True(c.t, forgot)
+
+			gone := func(id peer.ID) bool { return id == 2 }
+			standing, err := c.host(survivor).Consult(c.ctx(), testGroup, gone)
+			require.NoError(c.t, err)
+			require.NoError(c.t, c.host(survivor).Salvage(testGroup, gone, 4-survivor, standing.Unfit()...))
+			c.write(survivor, 2, 1)
+		})
+	}
+}
+
+func TestVouchersAreGatheredAtOnce(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.nodes[1].losePower(1)
+		c.nodes[1].start()
+		c.host(1).GatherVouchers(c.ctx(), func(peer.ID) bool { return true })
+		c.nodes[2].kill()
+		c.write(3, 0, 1)
+	})
+}
+
+func TestAVoucherIsHeardAroundACutLink(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		c.create(1, 2, 3)
+		c.nodes[2].cutFrom.Store(1)
+		c.nodes[1].losePower(1)
+		c.nodes[1].start()
+		c.write(1, 0, 1)
 	})
 }

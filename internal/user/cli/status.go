@@ -32,6 +32,9 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	for _, n := range status.Awaited {
 		doubts = append(doubts, fmt.Sprintf("%s must vouch for another replica's disk: start it, or give it up for good with `tidewell remove %s`", n.Name, n.ID))
 	}
+	if status.RolledBack {
+		doubts = append(doubts, "a replica's disk HAS GONE BACK IN TIME: going on without the missing replica loses writes, and takes `tidewell recover`")
+	}
 	redis := "volatile"
 	if bytes, durable := status.DiskUsedBytes[app.Cache]; durable {
 		redis = fmt.Sprintf("durable, with a file of %d MiB", bytes>>20)

@@ -45,6 +45,8 @@ type Status struct {
 	Epoch   uint64                 `json:"epoch"`
 	Level   int                    `json:"level"` // the stack's format level
 	Awaited []Awaited              `json:"awaited,omitempty"`
+	// RolledBack says that a replica's disk has lost writes which no other that answers has.
+	RolledBack bool `json:"rolled_back,omitempty"`
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
 	// Unconfirmed says that no quorum of the replicas answered, so all this may be old.

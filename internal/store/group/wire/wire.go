@@ -64,6 +64,8 @@ type Message struct {
 	Boot uint64 `cbor:"14,keyasint,omitempty"`
 	// Boots, in a Create or an Ask, are those that the first voters had named before the group was made.
 	Boots []uint64 `cbor:"15,keyasint,omitempty"`
+	// Of, in a Report, is the node whose answer the sender passes on.
+	Of peer.ID `cbor:"18,keyasint,omitempty"`
 	// Sent is by the sender's clock. Echo is the last Sent that it has had from the receiver, plus the time since.
 	Sent time.Duration `cbor:"16,keyasint,omitempty"`
 	Echo time.Duration `cbor:"17,keyasint,omitempty"`
@@ -97,7 +99,9 @@ type Status struct {
 	History   wal.History  `cbor:"11,keyasint,omitempty"`
 	LastWrite uint64       `cbor:"12,keyasint,omitempty"`
 	Ending    *Status      `cbor:"13,keyasint,omitempty"` // if destroyed: of the replica that gave the order
-	Awaits    []peer.ID    `cbor:"14,keyasint,omitempty"` // in a Report: it does not vote until these have vouched for it
+	Awaits    []peer.ID    `cbor:"14,keyasint,omitempty"` // it does not vote until these have vouched for it
+	Forgot    bool         `cbor:"15,keyasint,omitempty"` // it has lost entries for certain, and none that it has heard from has them
+	Logless   []peer.ID    `cbor:"16,keyasint,omitempty"` // in an Ask: the members that last said that they have no log
 }
 
 // Whole reports whether there is a replica, and neither its log nor its machine is known to be damaged.
