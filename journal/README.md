@@ -294,6 +294,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
 | [persisted-file-replaced-as-it-opens](bugs/fixed/persisted-file-replaced-as-it-opens.md) | A | With `--overlap`, a deploy could replace a persisted file just as the old version opened it. | fixed |
+| [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
@@ -556,6 +557,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-left-to-chance](bugs/fixed/tests-left-to-chance.md) | C11 | Some tests failed by chance, or by the machine's load | fixed |
 | [two-nodes-one-name](bugs/fixed/two-nodes-one-name.md) | C11 | `prepare-reboot` and `drain --undo` acted on either of two nodes that had one name. | fixed |
 | [wake-not-taken-back](bugs/fixed/wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same. | fixed |
+| [absent-founders-await-each-other](bugs/fixed/absent-founders-await-each-other.md) | C | Two voters without a log waited for each other. | fixed |
 | [absent-token-revoked-for-good](bugs/fixed/absent-token-revoked-for-good.md) | C | Revoking a token that did not exist kept every later token of that name out of restores. | fixed |
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
@@ -615,6 +617,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
+| [reboot-awaits-wiped-node](bugs/fixed/reboot-awaits-wiped-node.md) | C | A rebooted node waited for one that had come back empty. | fixed |
+| [reboot-behind-cut-link](bugs/fixed/reboot-behind-cut-link.md) | C | A home that rebooted behind a cut link kept its apps down. | fixed |
 | [recheck-deadlocks-node](bugs/fixed/recheck-deadlocks-node.md) | C | One bad block could deadlock a node, which then ignored SIGTERM. | fixed |
 | [recover-after-remove](bugs/fixed/recover-after-remove.md) | C | `recover` through another node, straight after `remove`, said that the removed nodes must be removed. | fixed |
 | [recover-picks-full-partner](bugs/fixed/recover-picks-full-partner.md) | C | `recover` paired a survivor with a full node although another had room. | fixed |
@@ -626,6 +630,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [restores-crowd-each-other](bugs/fixed/restores-crowd-each-other.md) | C | Apps that fitted a disk could not be restored onto one of that size. | fixed |
+| [rolling-reboot-strands-stacks](bugs/fixed/rolling-reboot-strands-stacks.md) | C | Stopping the next node soon after a reboot stranded stacks. | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
 | [saved-image-cannot-wake](bugs/fixed/saved-image-cannot-wake.md) | C | A save took state that no wake could rebuild, so the app lost its memory with no stop signal. | fixed |
 | [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
