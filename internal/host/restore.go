@@ -124,6 +124,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 			AppVolume:    in.appVolume(program),
 			HideSleep:    name == app.DB, // its expiries are on the wall clock, and its timers would end the app's idle sessions
 			CatchUpLimit: catchUpLimit,
+			JavaShim:     sandbox.JavaShim,
 			Overslept:    failpoint.Overslept(),
 			Trace: func(step string, took time.Duration) {
 				r.trace.add(Phase{Name: "rebuild-" + step, Start: time.Now().Add(-took), Took: took})

@@ -94,6 +94,7 @@ It costs 0.3 µs for each turn of the event loop. A Node that an earlier release
 | As a suspend | None are, but every entry that was fresh at the sleep is served after it, however short its life |
 | An hour as `SIGSTOP`, the rest as a suspend | 3,600 rows at 230 a second, or 16 s. Only lives of over an hour are stretched |
 
+[An agent has since lifted the limit](../bugs/fixed/jvm-counts-an-hour.md); it stays for a JVM without that.
 The plan was to pick one of the first two, and the suspend does less harm. But it would leave the 5 s token good, so we took the third. The limit holds for the whole tree, since processes compare their readings.
 Erlang's `timer:send_interval` made up for its ticks before, too: an empty month took under 6 s, and requests were answered meanwhile. It cannot have the limit, since its time of day would fall behind.
 A hand-written loop that adds a period to its deadline cannot be recognised, and now replays the sleep.

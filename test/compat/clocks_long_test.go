@@ -16,7 +16,7 @@ func TestAMonthAsleepInHeavyRuntimes(t *testing.T) {
 	t.Parallel()
 	c := startOversleeping(t)
 	sleepForMonths(t, c, "puma", month, 1)
-	sleepForMonths(t, c, "java", time.Hour, 3600)
+	sleepForMonths(t, c, "plain-java", time.Hour, 3600)
 }
 
 func TestPumaKeepsItsWorkersWhicheverReleaseBootedIt(t *testing.T) {

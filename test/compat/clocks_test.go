@@ -38,7 +38,7 @@ func TestDerivedClocksTellTheTimeAfterAWake(t *testing.T) {
 
 // timerServers answer with a reading. Their timers run every 50 s and every second, at a fixed rate if the runtime offers that.
 var timerServers = map[string]string{
-	"node": "node server.js", "go": "./server", "java": "java Server.java",
+	"node": "node server.js", "go": "./server", "java": "java Server.java", "plain-java": "env -u JAVA_TOOL_OPTIONS java Server.java",
 	"gunicorn": "/usr/bin/gunicorn --bind 0.0.0.0:$PORT server:app", "watchdog": "python3 watchdog.py", "puma": "puma --workers 1 --port $PORT",
 }
 
@@ -95,7 +95,7 @@ func sleepForMonths(t *testing.T, c *harness.Cluster, name string, counted time.
 func TestAMonthAsleepCountsAndIsNotReplayed(t *testing.T) {
 	t.Parallel()
 	c := startOversleeping(t)
-	for _, name := range []string{"node", "go", "gunicorn", "watchdog"} {
+	for _, name := range []string{"node", "go", "gunicorn", "watchdog", "java"} {
 		sleepForMonths(t, c, name, month, 1)
 	}
 }

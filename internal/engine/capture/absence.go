@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// mostCountedByJVM bounds what scheduleAtFixedRate makes up for, which is every run that it has missed. See journal/design/time-asleep.md.
+// mostCountedByJVM bounds what scheduleAtFixedRate makes up for without the shim, which is every run that it has missed. See journal/design/time-asleep.md.
 const mostCountedByJVM = time.Hour
 
 // absence is a tree's sleep, as its monotonic clock and its timers see it.
@@ -18,11 +18,11 @@ type absence struct {
 	hidden    bool // none of it counts, as on a suspended machine
 }
 
-func newAbsence(saved *tree, hide bool) absence {
+func newAbsence(saved *tree, hide bool, javaShim string) absence {
 	most := time.Duration(math.MaxInt64)
 	if hide || saved.runsUnforgivingPuma() {
 		most = 0
-	} else if saved.runsJVM() {
+	} else if saved.runsJVMWithout(javaShim) {
 		most = mostCountedByJVM
 	}
 	return absence{saved: saved, uncounted: max(saved.Descriptors.Slept()-most, 0), hidden: most == 0}
@@ -31,8 +31,14 @@ func newAbsence(saved *tree, hide bool) absence {
 // counted returns how far the monotonic clock has moved since the save. It is never negative, whatever this node's wall clock says.
 func (a absence) counted() time.Duration { return max(a.saved.Descriptors.Slept()-a.uncounted, 0) }
 
-func (t *tree) runsJVM() bool {
-	return slices.ContainsFunc(t.Files, func(f mappedFile) bool { return path.Base(f.Path) == "libjvm.so" })
+func (t *tree) runsJVMWithout(shim string) bool {
+	jvm := func(f mappedFile) bool { return path.Base(f.Path) == "libjvm.so" }
+	return slices.ContainsFunc(t.Processes, func(p *process) bool {
+		maps := func(matches func(mappedFile) bool) bool {
+			return slices.ContainsFunc(p.Areas, func(a area) bool { return a.Backing == namedFile && matches(t.Files[a.Source]) })
+		}
+		return !p.Zombie && maps(jvm) && !maps(func(f mappedFile) bool { return f.Path == shim })
+	})
 }
 
 // runsUnforgivingPuma reports whether a Puma master has loaded the shim of an earlier release. That one tells

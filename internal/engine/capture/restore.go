@@ -42,6 +42,8 @@ type RestoreOptions struct {
 	AppVolume   fdstate.Volume
 	// HideSleep has the monotonic clock and the timers go on from where they were.
 	HideSleep bool
+	// JavaShim is the library with which a JVM may count all of a sleep.
+	JavaShim string
 	// CatchUpLimit bounds the time for which parents wait for their children, and AwaitCatchUp for all.
 	CatchUpLimit time.Duration
 	// Overslept makes the sleep seem longer by so much, on all but the wall clock. It is for tests.
@@ -249,7 +251,7 @@ func (r *Restored) plan(opts RestoreOptions, copies openCopies) (*program, error
 		return nil, err
 	}
 	saved.Descriptors.SavedNanos -= opts.Overslept.Nanoseconds()
-	r.usher.absence = newAbsence(saved, opts.HideSleep)
+	r.usher.absence = newAbsence(saved, opts.HideSleep, opts.JavaShim)
 	in := programInput{tree: saved, absence: r.usher.absence, uid: opts.UID, vdso: r.init.VDSO(), copies: copies, keeping: opts.Keeping, workspaceAt: chooseWorkspaceBase()}
 	if err := copies.open(opts.Keeping, saved); err != nil {
 		return nil, err

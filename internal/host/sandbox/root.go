@@ -64,6 +64,7 @@ func enterNewRoot(fill func(*root)) error {
 		r.mkdir(filepath.Join(cgroupDir, controller))
 	}
 	r.write(RubyShim, rubyShim)
+	r.write(JavaShim, javaShim)
 	r.write(NodeShim, nodeShim+nextShim+pgShim)
 	fill(r)
 	r.do("make root read-only", makeReadOnly)

@@ -1,11 +1,16 @@
 package sandbox
 
-import _ "embed"
+import (
+	_ "embed"
+
+	"tidewell/internal/host/sandbox/javashim"
+)
 
 // Each sandbox has these files, which a runtime loads so that it does not mind a sleep.
 const (
 	RubyShim = "/.tidewell.rb"
 	NodeShim = "/.tidewell.cjs"
+	JavaShim = "/.tidewell-jvm.so"
 )
 
 var (
@@ -19,3 +24,6 @@ var (
 	//go:embed pg_shim.cjs
 	pgShim string
 )
+
+// javaShim is mapped, so a change to it makes every sleeping JVM boot.
+var javaShim = string(javashim.Agent())

@@ -25,8 +25,9 @@ func takesNodeShim(ownOptions string, argv []string) bool {
 func withRuntimeOptions(release app.Release) app.Release {
 	own := func(name string) string { return cmp.Or(release.Env[name], release.ImageEnv[name]) }
 	options := map[string]string{
-		"RUBYOPT":      "-r" + sandbox.RubyShim,
-		"NODE_OPTIONS": requireNodeShim,
+		"RUBYOPT":           "-r" + sandbox.RubyShim,
+		"NODE_OPTIONS":      requireNodeShim,
+		"JAVA_TOOL_OPTIONS": "-agentpath:" + sandbox.JavaShim,
 		// With time correction Erlang counts its system time on the monotonic clock, which skips a sleep.
 		"ERL_AFLAGS": "+c false",
 	}

@@ -41,7 +41,7 @@ func TestEnvironmentOrder(t *testing.T) {
 	require.ElementsMatch(t, []string{"XDG_CACHE_HOME=/tmp/.cache", "NPM_CONFIG_CACHE=/tmp/.npm", "BUN_INSTALL_CACHE_DIR=/tmp/.bun/install/cache",
 		"FORWARDED_ALLOW_IPS=127.0.0.1,::1,10.255.255.254,fdff:ffff:ffff::fe",
 		"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/data", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb",
-		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false"}, s.Env)
+		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false", "JAVA_TOOL_OPTIONS=-agentpath:/.tidewell-jvm.so"}, s.Env)
 
 	release.Env["PORT"] = "80"
 	s = Programs{}.Web(release, 8081)
