@@ -426,6 +426,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [ignored-packages-skip-build](bugs/fixed/ignored-packages-skip-build.md) | B | A folder whose packages were left out of the upload was not built. | fixed |
 | [image-files-hidden](bugs/fixed/image-files-hidden.md) | B | An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so. | fixed |
+| [jvm-counts-an-hour](bugs/fixed/jvm-counts-an-hour.md) | B | In an app with a JVM, a two-hour token on `nanoTime` was still good after a day asleep. | fixed |
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
