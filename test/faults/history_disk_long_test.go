@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,11 +53,6 @@ func TestMarksOutlastADiskThatTheyMakeShort(t *testing.T) {
 		require.Equal(t, confirmed, labelsOf(t, c, "shop"))
 	}
 	require.InDelta(t, 6, len(confirmed), 1, "several fit, and then the disk is short")
-
-	time.Sleep(time.Minute)
-	c.Deploy("shop", folder, "--history", "1m")
-	c.Sleep("shop")
-	require.LessOrEqual(t, len(labelsOf(t, c, "shop")), 1, "a shorter period gives the room back")
 }
 
 func TestMarkedReleasesKeepToTheHistorysRoom(t *testing.T) {

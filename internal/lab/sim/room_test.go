@@ -50,3 +50,23 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 	require.Empty(t, out.failures)
 	require.Equal(t, []app.Cause{app.Marked, app.BeforeRewind, app.AfterRewind}, left)
 }
+
+func TestAShorterHistoryFreesMarksOnAShortDisk(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		m := managerOf(home)
+		_, firstErr := verb.Mark(home.Ctx, m, stackID, app.Marked, "first")
+		_, nextErr := verb.Mark(home.Ctx, m, stackID, app.Marked, "next")
+		l.diskFree[3].Store(100 << 20)
+		_, _ = verb.Mark(home.Ctx, m, stackID, app.Marked, "refused") // its seal drops the automatic points, which would take outlived ones along
+		l.Sleep(2 * time.Minute)
+		_, err := verb.Deploy(home.Ctx, m, stackID, func(release app.Release) (app.Release, error) {
+			release.History = time.Minute
+			return release, nil
+		}, verb.DeployOptions{NoStart: true})
+		state, _ := m.Peek(stackID)
+		if err := errors.Join(firstErr, nextErr, err); err != nil || len(state.History.Points) != 1 {
+			l.Failf("the points are %v, after the error %v", state.History.Points, err)
+		}
+	})
+}

@@ -10,4 +10,4 @@ Status: fixed. Rank C.
 
 **Fix.** They also go when the new point is refused.
 
-**Test.** `TestMarksOutlastADiskThatTheyMakeShort`, with the tag `long`.
+**Test.** `TestAShorterHistoryFreesMarksOnAShortDisk`. A first one, on a real disk, passed without the fix too.
