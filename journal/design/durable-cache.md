@@ -56,4 +56,4 @@ One run each, of three nodes on one machine with a load of 70 on 32 cores.
 
 Through an exit of Redis, a kill and three power cuts, 1,218 acknowledged jobs of BullMQ and 1,230 of Sidekiq were each held once. A BullMQ queue that Redis 8.8 had written and rewritten came up whole on 7.0.
 
-**Not mended.** A command that an earlier Redis lacks keeps it from loading the file. Sidekiq's free edition takes a job out of Redis while it runs, so a crash loses that one, as on any server.
+**Not mended.** A command that an earlier Redis lacks keeps it from loading the file, and [the app moves on](../bugs/fixed/earlier-redis-cannot-replay.md). Sidekiq's free edition takes a job out of Redis while it runs, so a crash loses that one, as on any server.

@@ -127,12 +127,14 @@ func TestADurableCacheOnAFullDiskRefusesWritesAndLosesNone(t *testing.T) {
 	c := harness.Start(t, harness.Options{Nodes: 1})
 	ownDisks(t, c)
 	c.Deploy("shop", harness.NodeApp(t, nil), "--redis", "durable")
+	c.Tidewell("redis", "shop", "CONFIG", "SET", "rdbcompression", "no") // or a rewrite would shrink these values to nothing
 	filler := c.Live().Dir + "/filler"
 	var disk syscall.Statfs_t
 	require.NoError(t, syscall.Statfs(c.Live().Dir, &disk))
 	require.NoError(t, exec.Command("fallocate", "-l", fmt.Sprint(int64(disk.Bavail)*disk.Bsize-500<<20), filler).Run())
 	write := func(key int) bool {
 		reply, _ := c.Command("redis", "shop", "EVAL", "return redis.call('SET', KEYS[1], string.rep('x', 8e6))", "1", fmt.Sprint(key)).Output()
+		require.NotContains(t, string(reply), "OOM", "the memory was full before the disk")
 		return strings.TrimSpace(string(reply)) == "OK"
 	}
 	keys := 0
