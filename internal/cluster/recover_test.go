@@ -14,7 +14,6 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/store/group"
 )
@@ -200,21 +199,8 @@ func TestAShardWithNoCopyLeftIsMadeAgain(t *testing.T) {
 	pinReplicas(nodes)
 	start(nodes...)
 	shard := directory.ShardOfName("shop")
-	var lost, left []*node
-	eventually(t, func(c *assert.CollectT) {
-		for shard := range directory.Shard(directory.Shards) {
-			ring := placement.IDs(nodes[0].Members.From(member.Point("shard", uint64(shard)), placement.Copies))
-			require.ElementsMatch(c, ring, nodes[0].Directory.Voters(shard), "it is where it belongs, so it stays")
-		}
-	})
+	lost, left := splitByShard(nodes, shard)
 	gone := nodes[0].Directory.Voters(shard)
-	for _, n := range nodes {
-		if slices.Contains(gone, n.id()) {
-			lost = append(lost, n)
-		} else {
-			left = append(left, n)
-		}
-	}
 	a := deployOn("shop", left...)
 	left[0].write(a.ID, "last")
 	requireOnly(nodes, a)
