@@ -73,10 +73,13 @@ func planDjango(f *folder, found *App, manage string) (server pythonServer) {
 const migrateUnlessSQLite = `from django.db import connection; from django.core.management import call_command; ` +
 	`connection.vendor == "sqlite" or call_command("migrate", interactive=False)`
 
+const asyncMakers = `FastAPI|Starlette|Quart|Litestar`
+
 // findPythonApp takes a file that is meant for servers, then an app that some file makes, and only then a factory, whose defaults may be for development.
 func findPythonApp(f *folder) pythonServer {
 	packages := pythonPackages(f)
-	isAsync := matches(`\b(fastapi|starlette|quart|litestar)\b`, packages) && !matches(`\b(flask|bottle)\b`, packages)
+	isAsync := matches(`\b(fastapi|starlette|quart|litestar)\b`, packages) &&
+		(!matches(`\b(flask|bottle)\b`, packages) || matches(`\b(`+asyncMakers+`)\(`, f.code(f.glob("*.py", "[^.]*/*.py")...)))
 	if object := exportedApp(f.code("wsgi.py")); object != "" && !isAsync {
 		return wsgi("wsgi:" + object)
 	} else if object := exportedApp(f.code("asgi.py")); object != "" {
@@ -92,9 +95,11 @@ func findPythonApp(f *folder) pythonServer {
 			break
 		}
 		source, module := f.code(file), quoted(moduleOf(".", file))
-		if object := madeBy(`FastAPI|Starlette|Quart|Litestar`, source); object != "" {
+		if object := madeBy(asyncMakers, source); object != "" && factory == "" {
 			return asgi(module + ":" + object)
-		} else if object := madeBy(`Flask|Bottle|create_app`, source); object != "" && !isAsync {
+		} else if object := madeBy(`Flask|Bottle`, source); object != "" && factory == "" {
+			return wsgi(module + ":" + object)
+		} else if object := madeBy(`create_app`, source); object != "" && (!isAsync || factory != "") {
 			return wsgi(module + ":" + object)
 		} else if matches(`(?m)^def create_app\(`, source) && strings.Contains(source, "Flask(") {
 			factory = cmp.Or(factory, file)

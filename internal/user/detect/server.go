@@ -31,6 +31,9 @@ func (f *folder) hasServer() (found bool) {
 	if p.uses(nodeServers...) || isWhole && namesProgram || len(f.glob("*/*.php")) > 0 {
 		return true
 	}
+	isForBrowsers := func(name string) bool {
+		return strings.Contains(path.Base(name), ".min.") || !isWhole && app.Within(name, site)
+	}
 	_ = fs.WalkDir(f.FS, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil || name == ".": // what cannot be read cannot be uploaded
@@ -38,7 +41,7 @@ func (f *folder) hasServer() (found bool) {
 			if !isWhole && !app.Within(name, site) || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") {
 				return fs.SkipDir
 			}
-		case slices.Contains(serverFiles, entry.Name()), path.Ext(name) == ".php", scriptName.MatchString(name) && serverScript.MatchString(f.scan(name)):
+		case slices.Contains(serverFiles, entry.Name()), path.Ext(name) == ".php", scriptName.MatchString(name) && !isForBrowsers(name) && serverScript.MatchString(f.scan(name)):
 			found = true
 			return fs.SkipAll
 		}

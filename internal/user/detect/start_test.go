@@ -3,6 +3,9 @@ package detect
 import (
 	"strings"
 	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -31,6 +34,8 @@ func TestAFactoryIsNotStartedWithoutItsSettings(t *testing.T) {
 		{files{"asgi.py": "app = WsgiToAsgi(create_app('live'))\n"}, "$PORT asgi:app;"},
 		{files{"run.py": "app = create_app('live')\n"}, " run:app;"},
 		{files{"serve.py": "serve(create_app(\n  'live'))\n"}, "error: /serve.py: it gives create_app settings"},
+		{files{"mock/app.py": "app = Flask(__name__)\n"}, "'app:create_app()';"},
+		{files{"requirements.txt": "fastapi\nflask\n", "app.py": "def create_app():\n    return FastAPI()\napp = create_app()\n"}, "python app.py;"},
 		{files{"test_app.py": "app = create_app('test')\n"}, "'app:create_app()';"},
 		{files{"requirements.txt": "fastapi\n", "app.py": "app = FastAPI()\n", "wsgi.py": "from app import app\n"}, "$PORT app:app;"},
 	})
@@ -96,4 +101,12 @@ func TestYarnsCacheIsKeptOnlyForLockedDownloads(t *testing.T) {
 		{files{"yarn.lock": "a:\n  resolved \"file:a.tgz#1\"\n"}, "yarn cache clean"},
 		{files{"yarn.lock": "a:\n  resolved \"https://a.test/a.tgz#1\"\n"}, "; yarn install"},
 	})
+}
+
+func TestALibraryForBrowsersThatAlsoRunsInNodeIsNoServer(t *testing.T) {
+	const library = `if (isNode) require("http")`
+	for page, script := range map[string]string{"public/index.html": "public/js/pdf.js", "index.html": "js/pdf.min.js"} {
+		f := &folder{FS: fstest.MapFS{page: {}, script: {Data: []byte(library)}}}
+		require.False(t, f.hasServer(), script)
+	}
 }
