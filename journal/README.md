@@ -469,6 +469,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [small-state-dropped](bugs/fixed/small-state-dropped.md) | B | A sleep silently dropped empty packets, a UDP error, multicast groups, socket filters and a folder's attributes. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
+| [stricter-detection-misjudges](bugs/fixed/stricter-detection-misjudges.md) | B | Stricter detection served a mock in place of a Flask factory, started FastAPI as WSGI, and refused a site with PDF.js. | fixed |
 | [tmp-library-swapped](bugs/fixed/tmp-library-swapped.md) | B | After a wake, `dlopen` of a library in `/tmp` could return another one. | fixed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
