@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -67,6 +68,15 @@ func (in *Instance) noteFailedStart(name app.Part, err error) {
 func (h *Host) reportFailedBoot(id app.ID, release app.Release) {
 	if h.opts.BootFailed != nil {
 		go h.opts.BootFailed(id, release)
+	}
+}
+
+func (in *Instance) checkFiles(ctx context.Context) {
+	in.mu.Lock()
+	release := in.release
+	in.mu.Unlock()
+	if check := in.host.opts.CheckFiles; check != nil {
+		check(ctx, in.spec.ID, release)
 	}
 }
 

@@ -171,6 +171,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 		if err := s.trace.time("neighbours", func() error { return s.in.ensureAll(ctx, s.in.usedServers()...) }); err != nil {
 			return nil, err
 		}
+		s.in.checkFiles(ctx)
 	}
 	if err := spent(); err != nil {
 		return nil, err

@@ -27,8 +27,10 @@ import (
 const (
 	// sweepEvery is how often all that follows from the set of replicas is checked afresh.
 	sweepEvery = 10 * time.Minute
-	// A release's files are checked this often while they are current, and when they fail to boot.
+	// A release's files are checked this often while they are current, and when they boot or fail to.
 	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
+	// bootWaitsForCheck keeps a large release, or a busy disk, from costing the requests that wait for the boot.
+	bootWaitsForCheck = time.Second
 )
 
 // replicaHooks is what the ledgers call.
@@ -186,6 +188,19 @@ func (n *node) cacheRefused(id app.ID) {
 	if wait.On(n.ctx, n.wired) == nil {
 		n.mover.Refused(n.ctx, id)
 	}
+}
+
+// checkBeforeBoot is host.Options.CheckFiles. A long check goes on beside the boot.
+func (n *node) checkBeforeBoot(ctx context.Context, id app.ID, release app.Release) {
+	if !wait.Closed(n.wired) || n.bundles.ArrivedWithin(release.Bundle, checkFailingBundleEvery) {
+		return
+	}
+	checking, done := context.WithTimeout(ctx, bootWaitsForCheck)
+	go func() {
+		defer done()
+		n.mendBundle(id, release, checkFailingBundleEvery)
+	}()
+	<-checking.Done()
 }
 
 // bootFailed is host.Options.BootFailed.

@@ -33,6 +33,23 @@ func TestAHomeMendsAReleaseThatDoesNotBoot(t *testing.T) {
 	require.Equal(t, home, c.Owner("shop"))
 }
 
+func TestDamageThatStopsNoBootIsMendedAtOne(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	home := c.Nodes[0]
+	c.Deploy("shop", testApp(t), "--no-start", "--node", home.Name)
+	program := inRelease(t, home, "files/server.js")
+	whole, err := os.ReadFile(program)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(program, []byte(string(whole)+"\n"), 0o644))
+	require.NoError(t, os.Chtimes(inRelease(t, home, "archive.tar.zst"), time.Time{}, time.Now().Add(-time.Hour)))
+	require.Equal(t, http.StatusOK, c.GetPatiently(home, "shop", "/").Status)
+	c.Eventually("the file is mended", func() bool {
+		now, _ := os.ReadFile(program)
+		return string(now) == string(whole)
+	})
+}
+
 func TestAReleaseIsMendedThoughNothingBootsIt(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})

@@ -1,0 +1,15 @@
+# A running or sleeping app reads a damaged file of its release until the daily check or its next boot.
+
+Status: partly fixed. Rank B.
+
+**Found by** the developers, who are models.
+
+**How it shows.** The disk changes a byte of a release's file without an error, and the app serves it. Releases that [share the file](../../design/shared-release-files.md) all have it.
+
+**Cause.** Apps read these files straight from the node's file system.
+
+**Done.** Sites check what they serve, and [a boot is checked](../fixed/damaged-release-boots.md). Wakes, a deploy's trial boot and commands are not, and a boot does not wait over a second for its check.
+
+**A way.** Only a check of each read closes the gap: fs-verity where the file system has it, or a mount that the node serves. Neither was attempted.
+
+**Test.** `TestTheFolderOfAReleaseGivesNoDamagedByte` in `internal/stack/bundle` is expected to fail.
