@@ -112,15 +112,15 @@ func (w *workspace) close() {
 	go w.builder.bundles.Discard(w.scratch)
 }
 
-// Sweep deletes the caches that are old, and all of them once the disk is nearly full. It is due more often than bundle.Grace.
-func (b *Builder) Sweep() {
+// Sweep deletes the caches that are old or whose owner is gone, and all of them once the disk is nearly full. It is due more often than bundle.Grace.
+func (b *Builder) Sweep(isGone func(owner string) bool) {
 	const leastFreeBytes = 4 << 30
 	b.runtimes.Sweep()
 	caches, _ := os.ReadDir(b.caches)
 	for _, cache := range caches {
 		info, err := cache.Info()
 		free, _ := statefile.FreeBytes(b.caches)
-		if err != nil || time.Since(info.ModTime()) < cacheLife && free > leastFreeBytes {
+		if err != nil || time.Since(info.ModTime()) < cacheLife && free > leastFreeBytes && !isGone(cache.Name()) {
 			continue
 		}
 		if trash, err := b.bundles.Scratch(); err == nil {

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/front/api"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
@@ -270,12 +271,19 @@ func (n *node) fetchFiles(ctx context.Context, id app.ID, files []kept.File) {
 // keepSweeping makes up for callbacks that a crash or an absent peer cut short.
 func (n *node) keepSweeping() {
 	for ok := true; ok; ok = wait.For(n.ctx, n.stacks.ChoreGap(sweepEvery)) {
-		n.builder.Sweep()
+		n.sweepBuilds()
 		if err := n.sweep(); err != nil {
 			n.logger.Warn("unused files were not removed", "error", err)
 		}
 		n.checkBundles()
 	}
+}
+
+func (n *node) sweepBuilds() {
+	const patience = 10 * time.Second // for all, so that a silent directory does not hold up the other chores
+	ctx, cancel := context.WithTimeout(n.ctx, patience)
+	defer cancel()
+	n.builder.Sweep(func(owner string) bool { return api.IsCacheOwnerGone(ctx, n.cluster.Directory, owner) })
 }
 
 func (n *node) sweep() error {

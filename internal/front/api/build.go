@@ -11,6 +11,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/build"
@@ -80,6 +82,14 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 // cacheOwner tells tokens apart too, since a name that was never deployed passes on within one tenure.
 func cacheOwner(name string, entry directory.App, by caller) string {
 	return fmt.Sprintf("%s.%d.%x", name, entry.Tenure, sha256.Sum256([]byte(name+" "+by.token)))
+}
+
+// IsCacheOwnerGone reports whether the directory confirms that the app of a build's cache has lost its name.
+func IsCacheOwnerGone(ctx context.Context, d *directory.Directory, owner string) bool {
+	name, rest, _ := strings.Cut(owner, ".")
+	then, _, _ := strings.Cut(rest, ".")
+	now, err := d.Tenure(ctx, name)
+	return err == nil && strconv.FormatUint(now, 10) != then
 }
 
 func (a *API) runBuild(ctx context.Context, job build.Job) (digest string, err error) {
