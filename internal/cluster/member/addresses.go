@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"tidewell/internal/wait"
 )
 
 // maxPublishedAddresses bounds what a machine with very many adds to everybody's gossip.
@@ -30,6 +32,23 @@ func machineAddresses() (addresses []string, _ error) {
 func publishedAddresses() string {
 	addresses, _ := machineAddresses()
 	return strings.Join(addresses[:min(len(addresses), maxPublishedAddresses)], " ")
+}
+
+// addressLoop publishes the addresses anew when they have changed.
+func (l *List) addressLoop() {
+	const probesPerLook = 5
+	for wait.For(l.ctx, probesPerLook*l.cfg.ProbeGap) {
+		addresses := publishedAddresses()
+		l.announceMu.Lock()
+		changed := addresses != "" && addresses != l.self.Addresses
+		if changed {
+			l.self.Addresses = addresses
+		}
+		l.announceMu.Unlock()
+		if changed {
+			l.announce()
+		}
+	}
 }
 
 // MayListenAt reports whether an IPv4 address and port may be the API or peer port of any of the nodes,

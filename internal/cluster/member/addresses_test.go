@@ -3,6 +3,7 @@ package member
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,4 +22,20 @@ func TestANodesPortsAreKnownAtAllOfItsAddresses(t *testing.T) {
 	for to, want := range cases {
 		require.Equal(t, want, MayListenAt(nodes, netip.MustParseAddrPort(to)), to)
 	}
+}
+
+func TestANodePublishesTheAddressesThatItGains(t *testing.T) {
+	if publishedAddresses() == "" {
+		t.Skip("this machine has only loopback addresses")
+	}
+	const atStart = "192.0.2.1"
+	l := start(t, configs(t, 1, 1)...)[0]
+	l.announceMu.Lock()
+	l.self.Addresses = atStart
+	l.announceMu.Unlock()
+	l.announce()
+	require.Eventually(t, func() bool {
+		listed, _ := l.record(l.selfID)
+		return listed.Addresses != atStart && listed.Addresses != ""
+	}, patience, 20*time.Millisecond)
 }

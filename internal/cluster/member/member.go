@@ -216,6 +216,7 @@ func (l *List) enter(ctx context.Context) error {
 	}
 	l.loops.Go(l.probeLoop)
 	l.loops.Go(l.persistLoop)
+	l.loops.Go(l.addressLoop)
 	return nil
 }
 
