@@ -36,10 +36,22 @@ type Ask struct {
 	Domain string `cbor:"60,keyasint,omitempty"`
 	// HandedOver says that a replica has turned it away because the stack is leaving that node.
 	HandedOver bool `cbor:"61,keyasint,omitempty"`
+	// Searched is how long replicas have looked for a home since Waited was set. An earlier try may have begun
+	// the wake. Unlike Waited, it does not count against the home.
+	Searched time.Duration `cbor:"70,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 
-	isOffer bool // to a standby, which may decline it
+	isOffer     bool      // to a standby, which may decline it
+	searchBegan time.Time // by this node's clock, if it searches
+}
+
+// timed returns the ask with Searched brought up to date.
+func (a Ask) timed() Ask {
+	if !a.searchBegan.IsZero() {
+		a.Searched = time.Since(a.searchBegan)
+	}
+	return a
 }
 
 func (a Ask) arrival() time.Time { return time.Now().Add(-a.Waited) }

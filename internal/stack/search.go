@@ -3,6 +3,7 @@ package stack
 import (
 	"context"
 	"errors"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/home"
@@ -20,6 +21,7 @@ func (m *Manager) search(ctx context.Context, ask Ask, want home.Want, here serv
 	if errors.Is(err, ErrUnknown) {
 		return Answer{}, err
 	}
+	ask.searchBegan = time.Now().Add(-ask.Searched)
 	for believed := (view{state.Epoch, state.Owner}); ctx.Err() == nil; state, _ = m.Peek(ask.ID) {
 		got, err := m.searchFrom(ctx, believed, state.State, ask, want, here)
 		if err != nil || got.Newer == nil {
@@ -51,7 +53,7 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 			state, _ = m.current(ctx, ask.ID)
 			facts.HasImages, err = m.Keeper.HasImages(ask.ID, state), errDeclined
 		case home.ServeHere:
-			got, err = here(ask, believed.Epoch)
+			got, err = here(ask.timed(), believed.Epoch)
 			if behind, is := errors.AsType[*group.Behind](err); is {
 				facts.Ahead = behind.Node
 			}

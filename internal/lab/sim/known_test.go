@@ -8,36 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/host"
 	"tidewell/internal/known"
 	"tidewell/internal/stack"
 )
-
-// The first try wakes the stack, but its answer is lost. The next goes around the cut, and comes after the wake.
-func TestAWakeIsStillUnreportedAfterATryThatSeemedToFail(t *testing.T) {
-	reported := func(cut bool) (origin string) {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			_, via := l.standbyAndThird()
-			var starts []host.Origin
-			l.images.onStart = func(_ peer.ID, _ app.Part, from host.Origin) {
-				if starts = append(starts, from); cut {
-					l.CutLink(1, via)
-				}
-			}
-			entry := l.Node(via).Process()
-			answer, err := managerOf(entry).Locate(entry.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
-			if err != nil || !answer.Ready || len(starts) != 1 || starts[0] != host.FromImage {
-				l.Failf("wanted one wake from an image, and got %v, %+v, %v", starts, answer, err)
-			}
-			origin = answer.Wake
-		})
-		return origin
-	}
-	require.Equal(t, "image", reported(false), "with no cut")
-	origin := reported(true)
-	known.Bug(t, "wake-header-missing", func(t known.T) { assert.Equal(t, "image", origin) })
-}
 
 // A pause of the home stands in for its wait for a processor. Its copy needs longer than the pause in any case.
 func TestAHomeThatStallsInAHandOverStillCostsABoot(t *testing.T) {

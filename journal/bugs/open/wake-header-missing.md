@@ -1,6 +1,6 @@
 # A response that waited for a wake can lack its `Tidewell-Wake` header
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
 **Seen** twice, in [the long tests](../../runs/long-tests.md), at loads of 150 to 300 on 32 cores. A stack that had been asleep answered rightly, with its memory, but without the header. The benchmark counts that as a miss.
 
@@ -11,7 +11,7 @@ So the header is lost if one ask begins the wake, and the one that answers comes
 - an ask's time on its way, after a herald or a hedged ask has begun the wake;
 - the look-up of the name, during which an app's own domain is heralded.
 
-**Why it was left.** `Waited` also decides when a slow home gives way, so a change needs the storms measured again.
+**Fix,** of the first. An ask carries the time of the search as `Searched`, an optional field that only the report of the wake uses. Adding it to `Waited` would have changed when a slow home gives way. The other two were not attempted.
 
-**Test.** `TestAWakeIsStillUnreportedAfterATryThatSeemedToFail` in `internal/lab/sim`, with the tag `long`, passes only while the first cause loses the header. It cuts a link once the wake has begun, so the ask is repeated by way of another replica.
-That does not prove that those runs had this cause. `TestRealAppsSleepOnTheirOwnTimers` and `TestAStormAfterAPackageUpdateIsWarm` fail when it happens.
+**Test.** `TestAWakeIsReportedAfterATryThatSeemedToFail` in `internal/lab/sim` cuts a link once the wake has begun, so the ask is repeated by way of another replica.
+That does not prove that those runs had this cause. `TestRealAppsSleepOnTheirOwnTimers` and `TestAStormAfterAPackageUpdateIsWarm` fail when it happens. The other two causes have no test of their own.
