@@ -114,6 +114,7 @@ func (x *exchange) takeBody() error {
 		return fmt.Errorf("read request body: %w", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
+	x.upload = time.Since(x.began)
 	x.r.Body, x.began = upstream.HeldBody{Reader: bytes.NewReader(body)}, time.Now()
 	return nil
 }

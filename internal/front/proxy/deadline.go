@@ -62,5 +62,5 @@ func (p *Proxy) cutShort(hold context.Context, x *exchange) (_ context.Context, 
 
 // tooLateToRefuse reports whether a 503 would break its promise. The entry alone can tell.
 func (x *exchange) tooLateToRefuse() bool {
-	return !x.forEntry && x.queued+time.Since(x.began)+x.stall >= refusalTime
+	return !x.forEntry && x.upload+x.queued+time.Since(x.began)+x.stall >= refusalTime
 }

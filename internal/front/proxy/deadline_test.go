@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -45,6 +46,29 @@ func TestARequestThatQueuedForFiveSecondsIsServedButNeverRefused(t *testing.T) {
 			require.Equal(t, status != http.StatusOK, resp.Header.Get("Retry-After") != "", "it was not sent")
 		})
 	}
+}
+
+func TestARequestWhoseSmallBodyCameLateIsNotRefusedLate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	var refused atomic.Bool
+	r.admit = func() error {
+		if refused.Swap(true) {
+			return nil
+		}
+		return pace.ErrBusy
+	}
+	body, sender := io.Pipe()
+	go func() {
+		_, _ = io.WriteString(sender, "la")
+		time.Sleep(6 * time.Second)
+		_, err := io.WriteString(sender, "te")
+		sender.CloseWithError(err)
+	}()
+	request := r.request(http.MethodPost, "/", body)
+	request.ContentLength = 4
+	_, answer := r.do(request)
+	require.Equal(t, "late", answer)
 }
 
 // The entry stalls past the 5 s while it holds the request, and the app is up by then.

@@ -17,6 +17,7 @@ type exchange struct {
 	r       *http.Request
 	began   time.Time
 	queued  time.Duration // in the kernel, before it began
+	upload  time.Duration // of a held body, also before it began
 	stall   time.Duration // how long its answer may wait for a processor
 	name    string        // of the app
 	ask     stack.Ask

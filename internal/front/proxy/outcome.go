@@ -97,9 +97,9 @@ func (x *exchange) fail(err error) Outcome {
 	case errors.Is(err, route.ErrNoApp):
 		return x.answer(NoApp, http.StatusNotFound, "No app is served at this host name.")
 	case x.tooLateToRefuse():
-		// Only a stalled node gets here. A 503 is promised within 5 s, and 504 promises nothing.
+		// Only a stalled node or a slow body gets here. A 503 is promised within 5 s, and 504 promises nothing.
 		x.w.Header().Set("Retry-After", "1")
-		return x.answer(Unknown, http.StatusGatewayTimeout, "The node stalled. The request did not reach the app, and can be sent again.")
+		return x.answer(Unknown, http.StatusGatewayTimeout, "The node or the upload stalled. The request did not reach the app, and can be sent again.")
 	}
 	x.w.Header().Set("Retry-After", "1")
 	reason := "The app is not available."

@@ -1,4 +1,4 @@
-# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. On any node, the 5 s begin only once a small body has arrived.
+# A starved node can refuse a request later than the promised 5 s, or with a 502 or 504.
 
 Status: partly fixed. Rank C9.
 
@@ -17,7 +17,8 @@ Status: partly fixed. Rank C9.
 So the hold is not what makes them late, and no rule helps a program that does not run. The change was dropped, since it refuses requests that would have been served.
 
 **A slow, small body.** The proxy reads a body of up to 32 KiB before its hold begins. In [the last check](../../runs/last-check.md) one of 10 KB took 6.3 s, and was refused 4.5 s later.
-The proxy's limits say so, but `refusal-time` counts from the request's start and reports it. One of the two should change.
+**Fixed:** the body's time now counts towards the 5 s, so such a request is held again, and is served or gets 504. Taking that time from the hold would have refused slow senders in every wake.
+`TestARequestWhoseSmallBodyCameLateIsNotRefusedLate` shows it.
 
 **Test.** `TestAnOverdueRequestIsOfferedUntilItsHomeHasRoom` shows the first. The starvation test passed in 12 of 13 runs; in the other, one request was neither answered nor refused. That one assertion is marked as expected to fail, and only logs.
 `load/starved_entry_refuses_late.py` in `test/known` shows the second, and is expected to fail.
