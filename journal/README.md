@@ -181,18 +181,21 @@ A closed one needed no fix, or has none and is a stated limit.
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
 | [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | open |
 | [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | open |
+| [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | partly fixed |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time or 2 s, or is in a large worker that starts later. | open |
+| [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address past its 32nd, one that a NAT maps to it, or one that it gained in the last 15 s. | partly fixed |
+| [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 1.5 GB free, or during an update, PostgreSQL can load modules of another build. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | B | `poll`, `usleep` and `sigtimedwait` can end late after a sleep that was shorter than their timeout. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
-| [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. On any node, the 5 s begin only once a small body has arrived. | partly fixed |
+| [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory can take over 500 ms to wake, since all of it is loaded. | open |
@@ -220,11 +223,15 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, truncates a table without pause, or indexes a function that needs a search path which only its sessions set. | open |
+| [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. One HTTP/2 connection can make a node hold 62 MiB. | open |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
+| [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | C | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads. | open |
+| [tenants-spend-certificate-orders](bugs/open/tenants-spend-certificate-orders.md) | C | Five or six apps with failing domains can spend all of the cluster's orders at the certificate issuer. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
+| [tunnel-drops-unread-input](bugs/open/tunnel-drops-unread-input.md) | C | A client that writes much into a tunnel and closes without reading loses what the server has not taken 2 s after a reply fails. | open |
 | [url-breaks-asyncpg](bugs/open/url-breaks-asyncpg.md) | C | In an image or a folder that is not built, SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable`. | partly fixed |
-| [wake-header-missing](bugs/open/wake-header-missing.md) | C | A response that waited for a wake can lack its `Tidewell-Wake` header | open |
+| [wake-header-missing](bugs/open/wake-header-missing.md) | C | A response that waited for a wake can lack its `Tidewell-Wake` header | partly fixed |
 
 ### Fixed
 
@@ -409,6 +416,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [comments-decide-detection](bugs/fixed/comments-decide-detection.md) | B | A comment made a Next.js server a static site, and kept Django from migrating. | fixed |
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
+| [damaged-release-boots](bugs/fixed/damaged-release-boots.md) | B | An app booted on damaged files if the damage did not stop it. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
 | [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
 | [dotenv-overrules-production](bugs/fixed/dotenv-overrules-production.md) | B | A developer's `.env` overruled `.env.production` in a build. | fixed |
@@ -586,6 +594,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
+| [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
 | [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
@@ -640,6 +649,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restores-crowd-each-other](bugs/fixed/restores-crowd-each-other.md) | C | Apps that fitted a disk could not be restored onto one of that size. | fixed |
 | [rolling-reboot-strands-stacks](bugs/fixed/rolling-reboot-strands-stacks.md) | C | Stopping the next node soon after a reboot stranded stacks. | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
+| [same-as-plain-linux](bugs/fixed/same-as-plain-linux.md) | C | Late times of access, locks on shared files and visitors from the proxy's address are as on plain Linux or behind nginx. | closed |
 | [saved-image-cannot-wake](bugs/fixed/saved-image-cannot-wake.md) | C | A save took state that no wake could rebuild, so the app lost its memory with no stop signal. | fixed |
 | [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
