@@ -114,6 +114,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Topic | Entry | In short |
 |---|---|---|
 | Memory | [breaking-pages](runs/breaking-pages.md) | No wrong page came. Whole loads had three outages, two failing tests, and had taken paging out of many others. Stands: yes. |
+| Testing | [cost-since-62b2aab3](runs/cost-since-62b2aab3.md) | A wake's median rose by about 5 ms, which is within the runs' spread. All 1,104 wakes gave the right answer. |
 | Testing | [eased-tests](runs/eased-tests.md) | Five checks that could not fail now can, and two old bounds are back as expected failures. The other eased tests are as they were released. |
 | Testing | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
 | Testing | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
