@@ -1,6 +1,6 @@
 # What the fixes since `62b2aab3` cost a storm
 
-Topic: Testing. A wake's median rose by about 5 ms, which is within the runs' spread. All 1,104 wakes gave the right answer.
+Topic: Tests and measurements. A wake's median rose by about 5 ms, which is within the runs' spread. All 1,104 wakes gave the right answer.
 
     bin/tidelab bench mixed-storm --quick --wakes 184 --floor 0 --seed $RANDOM
 

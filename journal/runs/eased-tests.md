@@ -1,6 +1,6 @@
 # The tests that were eased before `62b2aab3`
 
-Topic: Testing. Five checks that could not fail now can, and two old bounds are back as expected failures. The other eased tests are as they were released.
+Topic: Tests and measurements. Five checks that could not fail now can, and two old bounds are back as expected failures. The other eased tests are as they were released.
 
 | Test | At `193cba1` | At `62b2aab3` | Now |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Testers at `62b2aab3`
 
-Topic: Testing. Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts.
+Topic: Tests and measurements. Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts.
 
 | Part | Shown, each with a control | Held | Not reached |
 |---|---|---|---|

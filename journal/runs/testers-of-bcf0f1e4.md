@@ -1,6 +1,6 @@
 # Testers at `bcf0f1e4`
 
-Topic: Testing. Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file.
+Topic: Tests and measurements. Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file.
 
 Each bug has an entry of its own.
 
