@@ -28,9 +28,11 @@ import (
 const (
 	// reserveBytes of the disk are left to what cannot do without them.
 	reserveBytes = 1 << 30
-	maxCopyBytes = 512 << 20
-	copyAfter    = 10 * time.Second
-	tempPattern  = "new-*"
+	// leastReserveBytes are left by a copy of libraries, without which a server may load those of another build.
+	leastReserveBytes = 128 << 20
+	maxCopyBytes      = 512 << 20
+	copyAfter         = 10 * time.Second
+	tempPattern       = "new-*"
 )
 
 // File is a file as it was installed when an image was saved. One without a path is an archive: see KeepLibraries.
@@ -142,10 +144,10 @@ func (s *Store) Keep(digest Digest, path string) (written func() error) {
 	if err != nil {
 		return func() error { return err }
 	}
-	return s.keepFrom(digest, source)
+	return s.keepFrom(digest, source, reserveBytes+maxCopyBytes)
 }
 
-func (s *Store) keepFrom(digest Digest, source io.ReadCloser) (written func() error) {
+func (s *Store) keepFrom(digest Digest, source io.ReadCloser, neededBytes int64) (written func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.copies[digest.String()]; e != nil {
@@ -154,7 +156,7 @@ func (s *Store) keepFrom(digest Digest, source io.ReadCloser) (written func() er
 	}
 	e := &entry{wanted: time.Now(), pending: true}
 	e.written = sync.OnceValue(func() error {
-		err := errors.Join(s.write(digest, source), source.Close())
+		err := errors.Join(s.write(digest, source, neededBytes), source.Close())
 		if err != nil {
 			s.logger.Debug("file was not kept", "error", err)
 			s.drop(digest.String(), e)
@@ -180,7 +182,7 @@ func (s *Store) inTurn(write func() error) {
 
 // Put stores a copy that comes from elsewhere.
 func (s *Store) Put(digest Digest, source io.Reader) error {
-	if err := s.write(digest, source); err != nil {
+	if err := s.write(digest, source, reserveBytes+maxCopyBytes); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -189,11 +191,12 @@ func (s *Store) Put(digest Digest, source io.Reader) error {
 	return nil
 }
 
-func (s *Store) write(digest Digest, source io.Reader) error {
+// write fails unless the disk has neededBytes free.
+func (s *Store) write(digest Digest, source io.Reader, neededBytes int64) error {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(s.dir, &disk); err != nil {
 		return err
-	} else if int64(disk.Bavail)*disk.Bsize < reserveBytes+maxCopyBytes {
+	} else if int64(disk.Bavail)*disk.Bsize < neededBytes {
 		return errors.New("the disk is nearly full")
 	}
 	file, err := os.CreateTemp(s.dir, tempPattern)

@@ -10,13 +10,20 @@ import (
 	"tidewell/internal/known"
 )
 
-func TestASmallFileIsKeptOnAShortDisk(t *testing.T) {
-	dir, path := t.TempDir(), filepath.Join(t.TempDir(), "plpgsql.so")
-	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1200m"); err != nil {
+func keepLibrariesOnDiskOf(t *testing.T, size string) error {
+	dir, libraries := t.TempDir(), t.TempDir()
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size="+size); err != nil {
 		t.Skipf("mount a small disk: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
-	s, digest := openStore(t, dir), install(t, path, "old")
-	keepErr := s.Keep(digest, path)()
-	known.Bug(t, "updates-beside-awake-stacks", func(t known.T) { require.NoError(t, keepErr) })
+	install(t, filepath.Join(libraries, "plpgsql.so"), "old")
+	s := openStore(t, dir)
+	_, err := s.Libraries(s.KeepLibraries(libraries))
+	return err
+}
+
+func TestLibrariesAreKeptOnAShortDisk(t *testing.T) {
+	require.NoError(t, keepLibrariesOnDiskOf(t, "200m"))
+	err := keepLibrariesOnDiskOf(t, "100m")
+	known.Bug(t, "updates-beside-awake-stacks", func(t known.T) { require.NoError(t, err) })
 }

@@ -32,7 +32,7 @@ func (s *Store) KeepLibraries(dir string) Digest {
 		return Digest{}
 	}
 	digest := Digest(xxh3.Hash128(archive).Bytes())
-	s.keepFrom(digest, io.NopCloser(bytes.NewReader(archive)))
+	s.keepFrom(digest, io.NopCloser(bytes.NewReader(archive)), leastReserveBytes+2*int64(len(archive))) // packed and unpacked
 	s.archives[versionOf(&stat)] = digest
 	return digest
 }
