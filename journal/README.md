@@ -189,7 +189,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time or 2 s, or is in a large worker that starts later. | open |
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address past its 32nd, one that a NAT maps to it, or one that it gained in the last 15 s. | partly fixed |
-| [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 1.5 GB free, or during an update, PostgreSQL can load modules of another build. | open |
+| [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
 | [waits-end-late](bugs/open/waits-end-late.md) | B | `poll`, `usleep` and `sigtimedwait` can end late after a sleep that was shorter than their timeout. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
