@@ -34,7 +34,7 @@ type kind int
 const (
 	slow   kind = iota // always shows, but takes over a minute, and runs under the long tag
 	quick              // always shows within a minute, even on a busy machine
-	racy               // as quick, but may not show
+	racy               // as quick, but must show only under the long tag
 	timed              // shows unless the machine is too quick or too small for it, and runs under the long tag
 	unseen             // has never shown its bug, so it must find the product right; runs under the long tag
 )
@@ -54,12 +54,12 @@ var (
 func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestQuickBugsStillShow(t *testing.T) {
-	expectBugs(t, quickLimit, bug.isQuick)
+	expectBugs(t, quickLimit, bugs, bug.isQuick)
 }
 
 func (b bug) isQuick() bool { return b.kind == quick || b.kind == racy }
 
-func expectBugs(t *testing.T, limit time.Duration, wanted func(bug) bool) {
+func expectBugs(t *testing.T, limit time.Duration, bugs []bug, wanted func(bug) bool) {
 	require.True(t, slices.ContainsFunc(bugs, wanted), "no script would run")
 	for _, b := range bugs {
 		if !wanted(b) {

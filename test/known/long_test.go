@@ -3,6 +3,7 @@
 package known
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -11,5 +12,11 @@ import (
 const slowLimit = 25 * time.Minute
 
 func TestSlowBugsStillShow(t *testing.T) {
-	expectBugs(t, slowLimit, func(b bug) bool { return !b.isQuick() })
+	strict := slices.Clone(bugs)
+	for i, b := range strict {
+		if b.kind == racy {
+			strict[i].kind = slow
+		}
+	}
+	expectBugs(t, slowLimit, strict, func(b bug) bool { return !b.isQuick() })
 }
