@@ -123,6 +123,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-engine](runs/breaking-engine.md) | A second reader found a short write, a hang of the whole node and two kinds of needless clean stop in the new freeze. |
 | Tests and measurements | [breaking-fleet](runs/breaking-fleet.md) | A tester, a model, found four ways for a moved domain to reach its old app, and reopened two bugs that had been closed while they still showed. |
 | Tests and measurements | [breaking-forks](runs/breaking-forks.md) | A model that wrote none of them found two silent losses and six lesser faults on real nodes, and fixed them. |
+| Tests and measurements | [breaking-format-6](runs/breaking-format-6.md) | Three new testers, all models, found 16 faults in the fixes, one of them a loss. Each has an entry, or is a stated cost. |
 | Tests and measurements | [breaking-keeping](runs/breaking-keeping.md) | A tester who wrote none of the fixes, a model, found seven more losses of releases, images and caches, and none in files' times. |
 | Tests and measurements | [breaking-life-cycle](runs/breaking-life-cycle.md) | A model that wrote none of it tried it on real nodes, and found no loss or wrong answer, two older outages and one boot too many. |
 | Tests and measurements | [breaking-links-and-devices](runs/breaking-links-and-devices.md) | A tester, a model, tried both fixes on second inputs beside `193cba1`; one chain of links broke, and device numbers still change after a restart on a shared machine. |
@@ -136,7 +137,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [cost-since-62b2aab3](runs/cost-since-62b2aab3.md) | A wake's median rose by about 5 ms, which is within the runs' spread. All 1,104 wakes gave the right answer. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
-| Tests and measurements | [eased-tests](runs/eased-tests.md) | Five checks that could not fail now can, and two old bounds are back as expected failures. The other eased tests are as they were released. |
+| Tests and measurements | [eased-tests](runs/eased-tests.md) | CI now runs the quick scripts of open bugs, and the chaos tests can fail on nine more promises. Most eased tests are as they were released. |
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [figures-of-68dcb90](runs/figures-of-68dcb90.md) | The last runs of all scenarios, on one, three and four machines, beside `c14f7b6`; most targets were missed. |
 | Tests and measurements | [figures-of-bd82166c](runs/figures-of-bd82166c.md) | At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. With large heaps alone, a fifth of the wakes miss it. Stands: yes. |
