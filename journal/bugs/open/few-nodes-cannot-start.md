@@ -1,4 +1,4 @@
-# After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too.
+# After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too.
 
 Status: open. Rank C1.
 

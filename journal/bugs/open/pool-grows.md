@@ -1,6 +1,6 @@
 # Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors.
 
-Status: partly fixed. Rank C9.
+Status: partly fixed. Rank B.
 
 **Found by** the developers, who are models, as known bug 39, in runs of under a minute. See [proxy](../../design/proxy.md).
 

@@ -1,6 +1,6 @@
 # After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`.
 
-Status: open. Rank C.
+Status: open. Rank B.
 
 **Found by** a tester of the engine's fixes, a model. It came with [the fix for start times](../fixed/child-start-time.md).
 

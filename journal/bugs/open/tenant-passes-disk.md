@@ -1,6 +1,6 @@
 # A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads.
 
-Status: open. Rank C.
+Status: open. Rank B.
 
 **Found by** the developers, who are models, by reading.
 

@@ -1,6 +1,6 @@
 # Five or six apps with failing domains can spend all of the cluster's orders at the certificate issuer.
 
-Status: open. Rank C.
+Status: open. Rank B.
 
 **Found by** the developers, who are models, by reading.
 

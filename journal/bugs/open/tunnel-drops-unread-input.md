@@ -1,6 +1,6 @@
 # A client that writes much into a tunnel and closes without reading loses what the server has not taken 2 s after a reply fails.
 
-Status: open. Rank C.
+Status: open. Rank B.
 
 **Found by** the developers, who are models, by reading.
 

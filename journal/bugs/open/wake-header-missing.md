@@ -1,6 +1,6 @@
 # A response that waited for a wake can lack its `Tidewell-Wake` header
 
-Status: partly fixed. Rank C.
+Status: partly fixed. Rank B.
 
 **Seen** twice, in [the long tests](../../runs/long-tests.md), at loads of 150 to 300 on 32 cores. A stack that had been asleep answered rightly, with its memory, but without the header. The benchmark counts that as a miss.
 
