@@ -188,17 +188,22 @@ A closed one needed no fix, or has none and is a stated limit.
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
+| [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
+| [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
+| [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads. | open |
+| [tenants-spend-certificate-orders](bugs/open/tenants-spend-certificate-orders.md) | B | Five or six apps with failing domains can spend all of the cluster's orders at the certificate issuer. | open |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time or 2 s, or is in a large worker that starts later. | open |
+| [tunnel-drops-unread-input](bugs/open/tunnel-drops-unread-input.md) | B | A client that writes much into a tunnel and closes without reading loses what the server has not taken 2 s after a reply fails. | open |
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address past its 32nd, one that a NAT maps to it, or one that it gained in the last 15 s. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
 | [waits-end-late](bugs/open/waits-end-late.md) | B | `poll`, `usleep` and `sigtimedwait` can end late after a sleep that was shorter than their timeout. | open |
-| [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After a power loss, two of a stack's three nodes do not serve it until half of their neighbours are back too. | open |
+| [wake-header-missing](bugs/open/wake-header-missing.md) | B | A response that waited for a wake can lack its `Tidewell-Wake` header | partly fixed |
+| [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
-| [pool-grows](bugs/open/pool-grows.md) | C9 | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory can take over 500 ms to wake, since all of it is loaded. | open |
 | [slow-takeover](bugs/open/slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched. | partly fixed |
@@ -227,13 +232,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, truncates a table without pause, or indexes a function that needs a search path which only its sessions set. | open |
 | [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. One HTTP/2 connection can make a node hold 62 MiB. | open |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
-| [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
-| [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | C | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads. | open |
-| [tenants-spend-certificate-orders](bugs/open/tenants-spend-certificate-orders.md) | C | Five or six apps with failing domains can spend all of the cluster's orders at the certificate issuer. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
-| [tunnel-drops-unread-input](bugs/open/tunnel-drops-unread-input.md) | C | A client that writes much into a tunnel and closes without reading loses what the server has not taken 2 s after a reply fails. | open |
 | [url-breaks-asyncpg](bugs/open/url-breaks-asyncpg.md) | C | In an image or a folder that is not built, SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable`. | partly fixed |
-| [wake-header-missing](bugs/open/wake-header-missing.md) | C | A response that waited for a wake can lack its `Tidewell-Wake` header | partly fixed |
 
 ### Fixed
 
