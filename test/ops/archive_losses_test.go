@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -227,4 +228,25 @@ func TestARestoredTokenDoesNotCoverANamesNextOwner(t *testing.T) {
 			require.ErrorContains(t, err, "made for another app", name)
 		}
 	}
+}
+
+func TestTheUploadAfterACrashRemovesTheOneThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{Nodes: 1})
+	awaitArchived(c, "shop")
+	folders, _ := filepath.Glob(filepath.Join(archive, "*/apps/shop.*"))
+	require.Len(t, folders, 1)
+	c.Nodes[0].Kill()
+	pending, written := filepath.Join(folders[0], ".9-1-1.data7"), time.Now().Add(-time.Hour) // too young for the daily sweep
+	require.NoError(t, os.WriteFile(pending, []byte("half"), 0o600))
+	require.NoError(t, os.Chtimes(pending, written, written))
+	c.Restart(c.Nodes[0])
+	c.Tidewell("run", "shop", "touch", "/data/word-later")
+	c.Tidewell("mark", "shop", "later")
+	awaitArchived(c, "shop")
+	c.Eventually("the unfinished upload is gone", func() bool {
+		_, err := os.Stat(pending)
+		return os.IsNotExist(err)
+	})
+	require.Equal(t, "word-later", restoredWords(c, "copy"))
 }

@@ -29,6 +29,12 @@ func TestPathsLeadToFilesWithinTheSite(t *testing.T) {
 		return fmt.Sprint(w.Code, " ", w.Body)
 	}
 	pages, app := stored(t, dir), stored(t, dir)
+	for _, files := range []Files{pages, app} {
+		require.NoError(t, os.WriteFile(files.Dir+"/../secret", []byte("secret"), 0o644))
+		behind, err := os.ReadFile(files.Dir + "/out")
+		require.NoError(t, err)
+		require.Equal(t, "secret", string(behind))
+	}
 	pages.Version, app.Version, app.IsApp = "1", "2", true
 	for path, want := range map[string]string{
 		"/": "200 index.html", "/about": "200 about.html", "/blog/": "200 blog/index.html", "//blog?a=1": "to /blog/?a=1", "/.well-known/x": "200 .well-known/x",
@@ -36,7 +42,9 @@ func TestPathsLeadToFilesWithinTheSite(t *testing.T) {
 	} {
 		require.Equal(t, want, ask(pages, "GET", path), path)
 	}
-	require.Equal(t, "200 index.html", ask(app, "GET", "/users/7"))
+	for _, path := range []string{"/users/7", "/out", "/../secret"} {
+		require.Equal(t, "200 index.html", ask(app, "GET", path), path)
+	}
 	require.Equal(t, "404 404.html", ask(app, "GET", "/gone.js"))
 	require.Equal(t, "304 ", ask(pages, "GET", "/", "If-None-Match", `"1"`))
 	require.Equal(t, "200 index.html", ask(app, "GET", "/", "If-None-Match", `"1"`))

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/format"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/bucket"
@@ -153,4 +155,24 @@ func TestAWeeklyScrubFindsDamageAnywhereInAChain(t *testing.T) {
 	require.NoError(t, a.scrub(ctx, "shop.a", second))
 	require.NoError(t, os.Truncate(filepath.Join(dir, a.lineage.pathOf("shop.a", first.place)+dataSuffix), 170))
 	require.ErrorIs(t, a.scrub(ctx, "shop.a", second), bucket.ErrDamaged)
+}
+
+func TestUnfinishedUploadsOfAnyAppGoOnceADayOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		store, err := bucket.Open(dir, "key")
+		require.NoError(t, err)
+		a := &Archiver{Options: Options{Level: func() format.Level { return format.Current }}, lineage: Lineage{store, "own"}}
+		storePoints(t, a, "shop.a")
+		pending := filepath.Join(dir, a.lineage.folderOf("shop.a"), ".2-1-1.data7")
+		require.NoError(t, os.WriteFile(pending, []byte("half"), 0o600))
+		require.NoError(t, os.Chtimes(pending, time.Now(), time.Now()))
+		roll(t, a, Roster{}, directory.Retirements{})
+		require.FileExists(t, pending, "another node may be writing it")
+		time.Sleep(oldChainsStay)
+		roll(t, a, Roster{}, directory.Retirements{})
+		require.NoFileExists(t, pending)
+		_, err = a.lineage.linkTo(t.Context(), "shop.a", 1)
+		require.NoError(t, err)
+	})
 }

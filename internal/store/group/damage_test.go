@@ -168,23 +168,24 @@ func TestLostMachineIsRebuiltAndStillVotes(t *testing.T) {
 		"missing":  func(c *cluster) { c.nodes[2].remove("machine/list") },
 	}
 	for name, damage := range damages {
-		t.Run(name, func(t *testing.T) {
-			inCluster(t, 3, func(c *cluster) {
-				c.create(1, 2, 3)
-				c.write(1, 0, 5)
-				c.requireDormant()
-				c.nodes[3].kill()
-				c.nodes[3].gone.Store(true)
-				damage(c)
-				c.nodes[2].losePower(1)
-				c.nodes[2].start()
-				_, err := c.host(2).Open(testGroup)
-				require.ErrorIs(t, err, group.ErrDamaged)
-				c.write(1, 5, 1)
-				time.Sleep(time.Minute)
-				c.write(2, 6, 1)
+		for fault, stop := range stopsBesideADeadNode {
+			t.Run(name+"/"+fault, func(t *testing.T) {
+				inCluster(t, 3, func(c *cluster) {
+					c.create(1, 2, 3)
+					c.write(1, 0, 5)
+					c.requireDormant()
+					c.nodes[3].kill()
+					damage(c)
+					stop(c.nodes[2], c.nodes[3], 1)
+					c.nodes[2].start()
+					_, err := c.host(2).Open(testGroup)
+					require.ErrorIs(t, err, group.ErrDamaged)
+					c.write(1, 5, 1)
+					time.Sleep(time.Minute)
+					c.write(2, 6, 1)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -315,4 +316,10 @@ func (c *cluster) liveThroughFault(victim peer.ID, call int64, fault error) (fir
 		c.requireRecords(id, total)
 	}
 	return calls.Load() >= call
+}
+
+// stopsBesideADeadNode are the faults after which n must vote again. After a reboot it waits for the dead node unless that is given up.
+var stopsBesideADeadNode = map[string]func(n, dead *node, seed uint64){
+	"kill":       func(n, _ *node, _ uint64) { n.kill() },
+	"power loss": func(n, dead *node, seed uint64) { n.losePower(seed); dead.gone.Store(true) },
 }

@@ -38,6 +38,15 @@ func TestAReplicaThatMissedMoreThanTheLogKeepsIsPatchedInPlace(t *testing.T) {
 // Wherever the power fails in a catch-up, the replica is left whole, and can vote for the only other one.
 func TestPowerLossAtEachStepOfAPatch(t *testing.T) {
 	t.Parallel()
+	for fault, stop := range stopsBesideADeadNode {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			stopAtEachStepOfAPatch(t, stop)
+		})
+	}
+}
+
+func stopAtEachStepOfAPatch(t *testing.T, stop func(n, dead *node, seed uint64)) {
 	for step, reached := 1, true; reached; step++ {
 		inCluster(t, 3, func(c *cluster) {
 			c.create(1, 2, 3)
@@ -58,9 +67,9 @@ func TestPowerLossAtEachStepOfAPatch(t *testing.T) {
 			time.Sleep(time.Minute)
 			reached = n.offline.Load()
 			n.hookDisk(nil)
-			n.losePower(uint64(step))
+			n.kill()
 			c.nodes[1].kill()
-			c.nodes[1].gone.Store(true)
+			stop(n, c.nodes[1], uint64(step))
 			n.start()
 			c.open(3).Close()
 			c.write(2, 203, 1)
