@@ -12,6 +12,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/pgdump"
+	"tidewell/internal/known"
 )
 
 // appsDefinitions lists what the app has defined, as it is printed and by the functions and operators that it has found.
@@ -153,4 +154,26 @@ func TestATrialChecksADefinitionWithoutReadingTheEarlierOnes(t *testing.T) {
 	var reads int
 	require.NoError(t, s.database().QueryRow(s.context(), "SELECT max(n) - min(n) FROM reads").Scan(&reads))
 	assert.Less(t, reads, earlier)
+}
+
+func TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE SCHEMA aside; CREATE EXTENSION citext SCHEMA aside; SET search_path = public, aside;
+		CREATE TABLE a (email citext); CREATE TABLE b (LIKE a); INSERT INTO a VALUES ('Ann'); INSERT INTO b VALUES ('ann');
+		CREATE VIEW matches AS SELECT count(*) FROM a JOIN b USING (email)`)
+	require.NoError(t, err)
+	matches := func() (count int) {
+		require.NoError(t, s.database().QueryRow(s.context(), "TABLE matches").Scan(&count))
+		return count
+	}
+	require.Equal(t, 1, matches())
+	var dump bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	if err := s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)); err != nil {
+		require.ErrorContains(t, err, "public.matches")
+	}
+	after := matches()
+	known.Bug(t, "lone-dump-guesses-operator", func(t known.T) { assert.Equal(t, 1, after) })
 }

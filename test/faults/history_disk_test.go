@@ -2,20 +2,28 @@ package faults
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
-// archiveAndLose archives apps with a file of that size, and returns an empty node with a small disk.
-func archiveAndLose(t *testing.T, disk, size string, names ...string) *harness.Cluster {
+func loneArchivingNode(t *testing.T) harness.Options {
 	key := filepath.Join(harness.TempDir(t), "key")
 	require.NoError(t, os.WriteFile(key, []byte(rand.Text()+rand.Text()), 0o600))
-	opts := harness.Options{Nodes: 1, NodeFlags: []string{"--archive", harness.TempDir(t), "--archive-key-file", key}}
+	return harness.Options{Nodes: 1, NodeFlags: []string{"--archive", harness.TempDir(t), "--archive-key-file", key}}
+}
+
+// archiveAndLose archives apps with a file of that size, and returns an empty node with a small disk.
+func archiveAndLose(t *testing.T, disk, size string, names ...string) *harness.Cluster {
+	opts := loneArchivingNode(t)
 	c := harness.Start(t, opts)
 	for _, name := range names {
 		c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
@@ -35,4 +43,38 @@ func TestADownloadFromTheArchiveEndsBeforeTheDiskIsFull(t *testing.T) {
 	c := archiveAndLose(t, "400m", "420M", "big")
 	require.Contains(t, c.Refused("restore-cluster"), "short of disk")
 	require.False(t, logged(c.Nodes[0], "no space left"))
+}
+
+func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, loneArchivingNode(t))
+	n := c.Nodes[0]
+	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	// write returns the newest point, which is all that an upload can take, once the archive has it.
+	write := func(name string) (newest uint64) {
+		c.Tidewell("run", "shop", "touch", "/data/"+name)
+		c.Sleep("shop")
+		history, err := c.API(n).History(c.Context(), "shop")
+		require.NoError(t, err)
+		for _, point := range history.Points {
+			newest = max(newest, point.ID)
+		}
+		c.Eventually("it is archived", func() bool { return c.Status("shop").Archive.Point >= newest })
+		return newest
+	}
+	first, withRoom := write("a"), write("b")
+	require.Greater(t, withRoom, first)
+
+	var disk unix.Statfs_t
+	require.NoError(t, unix.Statfs(n.Dir, &disk))
+	run(t, "fallocate", "-l", fmt.Sprint(int64(disk.Bavail)*disk.Bsize-160<<20), n.Dir+"/filler")
+	marks := 0
+	c.Eventually("a mark is refused", func() bool {
+		marks++
+		out, err := c.Command("mark", "shop", fmt.Sprint("probe", marks)).CombinedOutput()
+		return err != nil && strings.Contains(string(out), "takes no new point")
+	})
+	before, after := write("c"), write("d")
+	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, after, before) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/known"
 	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
@@ -40,9 +41,12 @@ func TestARestoreKeepsADurableRedis(t *testing.T) {
 	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT"}), "--redis", "durable")
 	c.Tidewell("backup", "shop", saved)
 	c.Tidewell("redis", "shop", "set", "job", "waiting")
+	c.Tidewell("redis", "shop", "set", "cache:price", "stale", "ex", "3600")
 	c.Sleep("shop")
 	c.Tidewell("restore", "shop", saved, "--yes")
 	require.Equal(t, "waiting", c.Tidewell("redis", "shop", "get", "job"))
+	cached := c.Tidewell("redis", "shop", "get", "cache:price")
+	known.Bug(t, "restore-leaves-durable-cache", func(t known.T) { require.NotEqual(t, "stale", cached) })
 }
 
 func TestAForkThatFailsAfterItsRecordCanBeRepeated(t *testing.T) {

@@ -1,0 +1,13 @@
+# After `restore`, a durable Redis still has values from the replaced database.
+
+Status: open. Rank B.
+
+**Found by** a model that listed the manual's limits. It is what the fix for [a volatile Redis](../fixed/restore-leaves-stale-cache.md) left.
+
+**How it shows.** An app that caches rows beside its jobs answers with rows that the restore took away, until those keys expire or are deleted.
+
+**Cause.** A restore keeps a durable Redis, since its jobs are confirmed data that no backup has.
+
+**Not attempted.** Emptying it would lose the jobs. Deleting the keys that expire would take a queue's locks too, and miss values that are cached for good. A backup would have to hold Redis as of the dump.
+
+**Test.** The last assertion of `TestARestoreKeepsADurableRedis` in `test/ops` is expected to fail.
