@@ -178,6 +178,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-passes-over-silent-copy](bugs/open/recover-passes-over-silent-copy.md) | A | `recover` can pass over a newer copy on a silent node. | open |
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that are then lost. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
+| [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is too short for any point, an app's writes are not archived. | open |
 | [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed that is wiped while it is cut off founds a second cluster, whose apps are later set aside. | open |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
@@ -188,7 +189,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
+| [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` can get another `=`. | open |
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
+| [restore-leaves-durable-cache](bugs/open/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still has values from the replaced database. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads. | open |
 | [tenants-spend-certificate-orders](bugs/open/tenants-spend-certificate-orders.md) | B | Five or six apps with failing domains can spend all of the cluster's orders at the certificate issuer. | open |
