@@ -27,12 +27,33 @@ func TestKeysThatOnlyLookLikeQueuesCostFewCommands(t *testing.T) {
 	require.Less(t, commands, 200)
 }
 
+func TestAReadOfTheQueuesScansTheKeysOnce(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("CONFIG RESETSTAT")
+	s.work()
+	require.Contains(t, s.redis("INFO", "commandstats").String(), "cmdstat_scan:calls=1,")
+}
+
+func TestAnAppsOwnScheduleGetsNoWake(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.setUptime(time.Hour)
+	for _, member := range []string{"lunch", `{"room":4}`} {
+		s.plant("SADD team:7:queues sales", fmt.Sprint("ZADD team:7:schedule ", time.Now().Add(time.Hour).Unix(), " ", member))
+		require.Zero(t, s.NextWake(s.context(), time.Time{}))
+		jobs, err := s.CountJobs(s.context())
+		require.NoError(t, err)
+		require.Zero(t, jobs)
+	}
+}
+
 func TestAJobGetsItsWakeWhereverItWaits(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)
 	s.setUptime(time.Hour)
 	due := time.Now().Add(time.Hour)
-	scheduled := fmt.Sprint("ZADD shop:schedule ", due.Unix(), " job")
+	scheduled := fmt.Sprint("ZADD shop:schedule ", due.Unix(), ` {"class":"Report","args":[]}`)
 	for name, commands := range map[string][]string{
 		"a namespace":         {scheduled, "SADD shop:queues default"},
 		"one with no queue":   {scheduled, "SADD shop:processes one"},

@@ -17,8 +17,6 @@ func Count(ctx context.Context, dial cacheconn.Dial, user, password string) (job
 		}
 		return err
 	}
-	held := bullQueues
-	held.signs = append([]string{"paused", "waiting-children"}, held.signs...)
 	err = eachDatabase(ctx, cacheconn.Access{Dial: dial, User: user, Password: password}, func(cache *redis.Client) error {
 		sidekiq := func(namespace string) error {
 			err := add(cache.ZCard(ctx, namespace+"schedule"), cache.ZCard(ctx, namespace+"retry"))
@@ -28,10 +26,11 @@ func Count(ctx context.Context, dial cacheconn.Dial, user, password string) (job
 			}
 			return cmp.Or(err, failed(names.Err()))
 		}
-		return cmp.Or(eachSidekiq(ctx, cache, sidekiq), held.each(ctx, cache, func(queue string) error {
+		bull := bullQueues(func(queue string) error {
 			return add(cache.LLen(ctx, queue+"wait"), cache.LLen(ctx, queue+"paused"), cache.LLen(ctx, queue+"active"),
 				cache.ZCard(ctx, queue+"delayed"), cache.ZCard(ctx, queue+"prioritized"), cache.ZCard(ctx, queue+"waiting-children"))
-		}))
+		}, "paused", "waiting-children")
+		return cmp.Or(sidekiq(""), find(ctx, cache, append(sidekiqNamespaces(ctx, cache, sidekiq), bull)...))
 	})
 	return jobs, err
 }

@@ -1,6 +1,7 @@
 package queues
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"strconv"
@@ -38,20 +39,27 @@ func eachDatabase(ctx context.Context, access cacheconn.Access, visit func(*redi
 	return nil
 }
 
+// anyAnchor matches the last five letters of ":meta", ":queues" and ":processes". Redis's patterns have no alternatives.
+const anyAnchor = "*[:ue][mes][eus][te][as]"
+
 // family describes keys that share a prefix, which the app chooses.
 type family struct {
-	// Every family has a key of that type, whose name matches prefixes and then ends in anchor.
-	prefixes, anchor, kind string
+	// Every family has a key of that type, whose name is the prefix and then anchor.
+	anchor, kind string
+	// The prefix ends in a colon, and has at least so many.
+	colons int
 	// One that has no key with any of these ends has no job, or is the app's own.
 	signs []string
+	visit func(prefix string) error
 }
 
-// each visits the prefixes of the families that may have jobs. It scans for the anchor, since the other keys come and go.
-func (f family) each(ctx context.Context, cache *redis.Client, visit func(prefix string) error) error {
+// find visits the families that may have jobs. It looks for anchors, since the other keys come and go,
+// and for all in one scan, which takes seconds in a large cache.
+func find(ctx context.Context, cache *redis.Client, families ...family) error {
 	for cursor := uint64(0); ; {
-		anchors, next, err := cache.ScanType(ctx, cursor, f.prefixes+f.anchor, scanStep, f.kind).Result()
-		if err == nil {
-			err = f.sift(ctx, cache, anchors, visit)
+		keys, next, err := cache.Scan(ctx, cursor, anyAnchor, scanStep).Result()
+		for _, f := range families {
+			err = cmp.Or(err, f.sift(ctx, cache, f.prefixes(keys)))
 		}
 		if cursor = next; err != nil || cursor == 0 {
 			return err
@@ -59,23 +67,35 @@ func (f family) each(ctx context.Context, cache *redis.Client, visit func(prefix
 	}
 }
 
-// sift rules out many anchors with one command, and halves those that it cannot.
-func (f family) sift(ctx context.Context, cache *redis.Client, anchors []string, visit func(prefix string) error) error {
-	if len(anchors) == 0 {
+func (f family) prefixes(keys []string) (found []string) {
+	for _, key := range keys {
+		if prefix, ok := strings.CutSuffix(key, f.anchor); ok && strings.HasSuffix(prefix, ":") && strings.Count(prefix, ":") >= f.colons {
+			found = append(found, prefix)
+		}
+	}
+	return found
+}
+
+// sift rules out many prefixes with one command, and halves those that it cannot.
+func (f family) sift(ctx context.Context, cache *redis.Client, prefixes []string) error {
+	if len(prefixes) == 0 {
 		return nil
 	}
-	keys := make([]string, 0, len(anchors)*len(f.signs))
-	for _, anchor := range anchors {
+	keys := make([]string, 0, len(prefixes)*len(f.signs))
+	for _, prefix := range prefixes {
 		for _, sign := range f.signs {
-			keys = append(keys, strings.TrimSuffix(anchor, f.anchor)+sign)
+			keys = append(keys, prefix+sign)
 		}
 	}
 	if found, err := cache.Exists(ctx, keys...).Result(); err != nil || found == 0 {
 		return err
-	} else if len(anchors) == 1 {
-		return visit(strings.TrimSuffix(anchors[0], f.anchor))
-	} else if err := f.sift(ctx, cache, anchors[:len(anchors)/2], visit); err != nil {
+	} else if len(prefixes) == 1 {
+		if kind, err := cache.Type(ctx, prefixes[0]+f.anchor).Result(); err != nil || kind != f.kind {
+			return err
+		}
+		return f.visit(prefixes[0])
+	} else if err := f.sift(ctx, cache, prefixes[:len(prefixes)/2]); err != nil {
 		return err
 	}
-	return f.sift(ctx, cache, anchors[len(anchors)/2:], visit)
+	return f.sift(ctx, cache, prefixes[len(prefixes)/2:])
 }

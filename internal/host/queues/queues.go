@@ -25,7 +25,9 @@ const (
 	bullTicks = 4096
 )
 
-var bullQueues = family{prefixes: "*:*:", anchor: "meta", kind: "hash", signs: []string{"wait", "active", "delayed", "prioritized"}}
+func bullQueues(visit func(queue string) error, moreSigns ...string) family {
+	return family{anchor: "meta", kind: "hash", colons: 2, signs: append(moreSigns, "wait", "active", "delayed", "prioritized"), visit: visit}
+}
 
 // Outlook is what the queues hold.
 type Outlook struct {
@@ -55,9 +57,9 @@ func Read(ctx context.Context, dial cacheconn.Dial, user, password string, worke
 	r := reader{workers: workers}
 	err := eachDatabase(ctx, cacheconn.Access{Dial: dial, User: user, Password: password}, func(cache *redis.Client) error {
 		r.Client = cache
-		return cmp.Or(
-			eachSidekiq(ctx, cache, func(namespace string) error { return r.sidekiq(ctx, namespace) }),
-			bullQueues.each(ctx, cache, func(queue string) error { return r.bullQueue(ctx, queue) }))
+		sidekiq := func(namespace string) error { return r.sidekiq(ctx, namespace) }
+		bull := bullQueues(func(queue string) error { return r.bullQueue(ctx, queue) })
+		return cmp.Or(sidekiq(""), find(ctx, cache, append(sidekiqNamespaces(ctx, cache, sidekiq), bull)...))
 	})
 	return r.Outlook, cmp.Or(ctx.Err(), err)
 }

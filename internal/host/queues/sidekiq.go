@@ -24,20 +24,41 @@ const (
 	sidekiqSilent = "Sidekiq has not reported yet"
 )
 
-// eachSidekiq visits the start of Sidekiq's keys without a namespace, and then each namespace.
-func eachSidekiq(ctx context.Context, cache *redis.Client, visit func(namespace string) error) error {
+// sidekiqNamespaces visits each once.
+func sidekiqNamespaces(ctx context.Context, cache *redis.Client, visit func(namespace string) error) []family {
 	seen := map[string]bool{}
 	once := func(namespace string) error {
 		if seen[namespace] {
 			return nil
 		}
 		seen[namespace] = true
+		if own, err := isAppsOwn(ctx, cache, namespace); own || err != nil {
+			return err
+		}
 		return visit(namespace)
 	}
 	signs := []string{"schedule", "retry", "stat:processed"}
-	return cmp.Or(visit(""), // the first set is missing until a job is queued, and the second just after a wake
-		family{prefixes: "*:", anchor: queueNames, kind: "set", signs: append(signs, "processes")}.each(ctx, cache, once),
-		family{prefixes: "*:", anchor: "processes", kind: "set", signs: signs}.each(ctx, cache, once))
+	return []family{ // the first set is missing until a job is queued, and the second just after a wake
+		{anchor: queueNames, kind: "set", signs: append(signs, "processes"), visit: once},
+		{anchor: "processes", kind: "set", signs: signs, visit: once},
+	}
+}
+
+// isAppsOwn reports whether something waits under a prefix, and neither set begins with a job of Sidekiq's.
+func isAppsOwn(ctx context.Context, cache *redis.Client, prefix string) (own bool, _ error) {
+	for _, set := range []string{"schedule", "retry"} {
+		first, err := cache.ZRange(ctx, prefix+set, 0, 0).Result()
+		if failed(err) != nil {
+			return false, err
+		}
+		for _, member := range first {
+			var job struct{ Class string }
+			if own = json.Unmarshal([]byte(member), &job) != nil || job.Class == ""; !own {
+				return false, nil
+			}
+		}
+	}
+	return own, nil
 }
 
 // heartbeat is what a Sidekiq process last said of itself. It is all zeros once it has expired.

@@ -14,6 +14,6 @@ Status: fixed. Rank C.
 
 **Left.** [Two cases](../open/sidekiq-cron-gets-no-wake.md) are open. In an earlier release's image that has a password, only database 0 is read.
 
-**Cost.** Three scans of the keys in place of one. A broken app with work to do wakes each hour.
+**Cost.** Three scans of the keys in place of one, [later made one again](large-cache-never-sleeps.md). A broken app with work to do wakes each hour.
 
 **Tests.** `TestAJobGetsItsWakeWhereverItWaits`, `TestAQueuedJobThatIsTooLargeToReadCounts` and `TestAnAppThatFailedAtItsWakeIsWokenAgainLater` in `internal/host`.
