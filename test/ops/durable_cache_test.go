@@ -110,3 +110,15 @@ func TestADeployWithoutAStartChangesTheCacheWithItsKeys(t *testing.T) {
 	require.False(t, hasDurableCache(c))
 	require.Equal(t, "4", count())
 }
+
+func TestACacheLargerThanTheDiskLimitBarsNoSecondRewind(t *testing.T) {
+	t.Parallel()
+	const fill = "local b = {} for i = 1, 2^20 do b[i] = string.char(math.random(0, 255)) end " +
+		"local noise = table.concat(b) for i = 1, 150 do redis.call('SET', i, noise) end"
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	c.Deploy("hello", harness.NodeApp(t, nil), "--redis", "durable", "--disk", "128M")
+	c.Tidewell("mark", "hello", "then")
+	c.Tidewell("redis", "hello", "EVAL", fill, "0")
+	c.Tidewell("rewind", "hello", "--to", "then", "--yes")
+	c.Tidewell("rewind", "hello", "--to", "then", "--yes")
+}

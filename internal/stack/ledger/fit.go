@@ -73,7 +73,9 @@ func (r Room) holds(points []Point, sums []int64) (count int, bytes int64) {
 }
 
 // AbandonedBytes returns what the ways back from earlier rewinds hold beyond the present, but for one of them.
+// It leaves out the cache, which is outside the app's bound.
 func (m *Machine) AbandonedBytes(s State, except uint64, room Room) (int64, error) {
+	s.History.WithCache = nil
 	points := slices.DeleteFunc(slices.Clone(s.History.Points), func(p Point) bool { return p.Cause != app.BeforeRewind || p.ID == except })
 	if len(points) == 0 {
 		return 0, nil
