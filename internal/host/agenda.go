@@ -54,6 +54,9 @@ func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (
 func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*process) (a agenda) {
 	in.mu.Lock()
 	workers, since := len(in.release.Workers), in.parts[app.Web].status.Ready
+	if began := in.parts[app.Web].workersBegan; began.After(since) {
+		since = began
+	}
 	in.mu.Unlock()
 	if workers == 0 || running[app.Cache] == nil && running[app.Web] == nil {
 		return a

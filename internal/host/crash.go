@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"time"
 
 	"tidewell/internal/app"
@@ -12,6 +13,9 @@ import (
 
 // reviveGap is the least time between two boots of an app that keeps crashing, if nothing asks for it.
 const reviveGap = 10 * time.Second
+
+// maxOutlived bounds the versions that finish jobs beside the current one, since each has a memory limit of its own.
+const maxOutlived = 2
 
 // runsJobs reports whether a version of the app has more to lose than its server.
 func (p *process) runsJobs() bool { return len(p.Workers) > 0 || p.hasSidekiq() }
@@ -55,6 +59,54 @@ func (in *Instance) retireOutlived(proc *process) {
 	p.sealed.Note, p.status.Note = fate, fate
 	in.log.Printf("%s is stopped: %s", app.Web, fate)
 	in.noteCrash(fate)
+}
+
+// countOutlived counts the old versions that run on without their server. The caller holds mu.
+func (in *Instance) countOutlived() (count int) {
+	for _, old := range in.oldVersions() {
+		if wait.Closed(old.cell.Init.Ended()) && !wait.Closed(old.cell.Init.Done()) {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitFewOutlived comes before a boot. A version whose workers never began leaves at once,
+// so this takes long only if the server itself starts what runs the jobs.
+func (in *Instance) awaitFewOutlived(ctx context.Context) error {
+	for {
+		in.mu.Lock()
+		count := in.countOutlived()
+		if in.mu.Unlock(); count <= maxOutlived {
+			return nil
+		} else if !wait.For(ctx, 20*time.Millisecond) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// startWorkersInTurn is startWorkers, put off for as long as another crash would pass maxOutlived.
+func (in *Instance) startWorkersInTurn(proc *process) {
+	in.mu.Lock()
+	proc.workersWait = true
+	in.mu.Unlock()
+	in.admitWorkers()
+}
+
+// admitWorkers must come before an old version is closed, which lets a sleep go ahead.
+func (in *Instance) admitWorkers() {
+	var admitted []*process
+	in.mu.Lock()
+	for proc := range in.processes {
+		if proc.workersWait && proc.drained == nil && !wait.Closed(proc.cell.Init.Ended()) && in.countOutlived() < maxOutlived {
+			proc.workersWait, in.parts[app.Web].workersBegan = false, time.Now()
+			admitted = append(admitted, proc)
+		}
+	}
+	in.mu.Unlock()
+	for _, proc := range admitted {
+		proc.startWorkers()
+	}
 }
 
 // noteCrash follows an end of the app that nothing has asked for. The caller holds mu.

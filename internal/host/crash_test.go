@@ -79,3 +79,24 @@ func TestAStopWaitsForSidekiqUnlessTheStackMustLeave(t *testing.T) {
 		s.awaitFile("returned")
 	}
 }
+
+func TestRepeatedCrashesDoNotPileUpWorkers(t *testing.T) {
+	t.Parallel()
+	s := stackWithAJob(t, "node server.js")
+	begun := filepath.Join(s.volume[app.Web], "begun")
+	for crashes := range maxOutlived + 3 {
+		s.eval("1")
+		if crashes < maxOutlived {
+			s.awaitFile("begun")
+			require.NoError(t, os.Remove(begun))
+		}
+		init := s.running()[app.Web].cell.Init
+		require.NoError(t, init.Signal(syscall.SIGKILL))
+		<-init.Ended()
+	}
+	s.eval("1")
+	require.NoFileExists(t, begun)
+	s.makeFile("go")
+	s.awaitFile("returned")
+	s.awaitFile("begun")
+}

@@ -75,6 +75,8 @@ type part struct {
 	heldKeys *os.File
 	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
 	predecessor <-chan struct{}
+	// workersBegan is when a boot's workers were let start, which may be long after it was ready.
+	workersBegan time.Time
 }
 
 // Start makes the instance of a stack for one epoch. It does not block, and

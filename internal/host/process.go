@@ -74,6 +74,7 @@ type process struct {
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time
 	outlived    atomic.Bool            // the server had ended before that stop
+	workersWait bool                   // for old versions to leave; guarded by Instance.mu
 	farewell    farewell               // made by a clean stop, if there is a DataFile
 	restarts    atomic.Bool            // see restart
 	lostData    bool                   // its stop left nothing to boot from; set before gone is closed

@@ -256,6 +256,9 @@ func (s *start) bootOnce(ctx context.Context) (*process, error) {
 	s.forgetImage()
 	switch s.name {
 	case app.Web:
+		if err := in.awaitFewOutlived(ctx); err != nil {
+			return nil, err
+		}
 		if release.Untried && in.spec.RecordStart != nil {
 			if err := in.spec.RecordStart(release.Version); err != nil {
 				return nil, err
@@ -279,7 +282,7 @@ func (s *start) bootOnce(ctx context.Context) (*process, error) {
 	}
 	if s.name == app.Web {
 		proc.cell.Init.OutliveIf(proc.runsJobs)
-		proc.startWorkers()
+		in.startWorkersInTurn(proc)
 	}
 	if s.name == app.DB || s.hasKeys() || proc.volume == app.Cache { // the time allowed for a recovery does not grow with a low quota
 		defer proc.net.box.LiftCPULimit()()

@@ -29,6 +29,9 @@ func (in *Instance) watch(name app.Part, proc *process) {
 	<-proc.cell.Init.Done()
 	sealed, keys := in.remains(proc)
 	proc.lostData = sealed.DataLost
+	if name == app.Web {
+		in.admitWorkers()
+	}
 	proc.close()
 
 	in.mu.Lock()
