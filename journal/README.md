@@ -583,9 +583,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
+| [cache-bars-second-rewind](bugs/fixed/cache-bars-second-rewind.md) | C | A second rewind was refused for the size of Redis. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
+| [crashes-pile-up-workers](bugs/fixed/crashes-pile-up-workers.md) | C | Each crash of a server left another set of workers running. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
@@ -622,10 +624,12 @@ A closed one needed no fix, or has none and is a stated limit.
 | [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
+| [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
+| [lookalike-keys-wake](bugs/fixed/lookalike-keys-wake.md) | C | An app's own keys passed for a Sidekiq namespace. | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
