@@ -22,3 +22,5 @@ A second reader, a model, checked the table and corrected six rows. It compared 
 | The proxy's deadlines | Real time | Four in fake time | Unchanged |
 | The checker's excuses | | New ones for floods, reboots and jobs | Unchanged |
 | Three removed guards | No cases | Any of 100 seeds may catch them | Unchanged |
+
+`TestAPointOutlastsAKillInItsMarkAndReachesARebuiltReplicaWithItsRelease` moved its app to a rebuilt replica as soon as that had the data. Under load it was then still a learner, to which `move` rightly refuses to go. The test now also waits until it votes.

@@ -70,6 +70,7 @@ func TestAPointOutlastsAKillInItsMarkAndReachesARebuiltReplicaWithItsRelease(t *
 	require.NoError(t, os.RemoveAll(wiped.Dir))
 	c.Restart(wiped)
 	a.awaitRest(c.Nodes...)
+	a.awaitVoters(c.Nodes...)
 	c.Tidewell("move", a.name, wiped.Name)
 
 	undo := strings.Fields(c.Tidewell("rewind", a.name, "--to", "then", "--yes"))
