@@ -3,12 +3,14 @@ package giveway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/home"
@@ -72,9 +74,20 @@ func (m *Mover) move(ctx context.Context, id app.ID, to peer.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
 	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
-	if err := verb.Move(ctx, m.stacks, id, to); err != nil || !wasAskedFor {
+	if err := verb.Move(ctx, m.stacks, id, to); errors.Is(err, stack.ErrSleepCancelled) {
+		return m.shutOut(ctx, id, to)
+	} else if err != nil || !wasAskedFor {
 		return err
 	}
 	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)}) // for its workers. A failure is the new home's
 	return nil
+}
+
+// shutOut is for a stack whose requests leave no gap for a move. They then start it elsewhere themselves.
+func (m *Mover) shutOut(ctx context.Context, id app.ID, to peer.ID) error {
+	members, err := m.stacks.Groups.Members(directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	return m.stacks.HandOver(ctx, id, to, members.Index)
 }

@@ -17,3 +17,5 @@ Since a rewrite [makes a snapshot](../fixed/rewrite-drops-pending-entries.md), a
 **Cost.** An app with a damaged file moves twice in 10 minutes while it is asked for.
 
 **Test.** `TestAnAppFindsTheReplicaWhoseRedisLoadsItsFile` in `test/ops`. A Redis with one command turned off stands in for the earlier version.
+
+**Again.** On a busy machine that test failed: a request cancelled each move's sleep, for two minutes. After a cancelled one the node now hands the stack over as in a drain, and keeps it away for two minutes.
