@@ -61,7 +61,7 @@ func describeUDP(fd int, d *description) error {
 		return o.Is(unix.IPPROTO_IP, unix.IP_RECVERR) || o.Is(unix.IPPROTO_IPV6, unix.IPV6_RECVERR)
 	})
 	// Asking for the error would take it. No datagram leaves a stack, so only one can come.
-	if d.Refused = events&unix.POLLERR != 0; d.Refused && (queuesErrors || !d.UDP.Remote.IsValid()) {
+	if d.Refused = events&unix.POLLERR != 0; d.Refused && (queuesErrors || !d.UDP.Remote.IsValid() || d.UDP.mayBeOverheard()) {
 		return busy("an unread error on a UDP socket")
 	}
 	memory := make([]byte, 4*unix.SK_MEMINFO_VARS)
@@ -71,6 +71,22 @@ func describeUDP(fd int, d *description) error {
 		return unsupported("a UDP socket with multicast groups or IPv6 headers")
 	}
 	return nil
+}
+
+// deafAddress returns where the socket's datagrams are refused. Nothing can listen on port 0, but an IPv6 socket
+// cannot send there over IPv4. It uses its own port on a spare address: its binding keeps wildcard listeners off that.
+func (u *udpSocket) deafAddress() netip.AddrPort {
+	if u.Local.Addr().Is4In6() {
+		return netip.AddrPortFrom(netip.MustParseAddr("::ffff:127.255.255.254"), u.Local.Port())
+	}
+	return netip.AddrPortFrom(u.Local.Addr(), 0)
+}
+
+// mayBeOverheard reports whether a socket that shares the port could listen at deafAddress.
+func (u *udpSocket) mayBeOverheard() bool {
+	return u.deafAddress() == u.Local || u.deafAddress().Port() != 0 && slices.ContainsFunc(u.Options, func(o sockopt.Option) bool {
+		return o.Is(unix.SOL_SOCKET, unix.SO_REUSEADDR) || o.Is(unix.SOL_SOCKET, unix.SO_REUSEPORT)
+	})
 }
 
 // ReadOptions is sockopt.Read, but refuses a socket that would lose its filter.
@@ -89,8 +105,8 @@ func (s *script) openUDP(d *description, cloexec, at int) {
 		address := cInternetAddress(u.Local)
 		s.call("bind UDP socket to "+u.Local.String(), unix.SYS_BIND, at, address, len(address))
 	}
-	if d.Refused { // nothing can listen on port 0
-		address := cInternetAddress(netip.AddrPortFrom(u.Local.Addr(), 0))
+	if d.Refused {
+		address := cInternetAddress(u.deafAddress())
 		const what, patienceMillis = "have a datagram refused", 10_000
 		s.call(what, unix.SYS_CONNECT, at, address, len(address))
 		s.call(what, unix.SYS_SENDTO, at, 0, 0, 0, 0, 0)

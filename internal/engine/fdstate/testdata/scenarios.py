@@ -870,10 +870,11 @@ def test_senders_of_unread_messages() -> None:
         same([struct.unpack("3i", reader.recvmsg(9, 99)[1][0][2])[0] for _ in range(2)], [pid, os.getpid()])
 
 
-def test_pending_refusal_of_a_datagram() -> None:
-    caller = socket.socket(type=socket.SOCK_DGRAM)
-    with socket.socket(type=socket.SOCK_DGRAM) as deaf:
-        deaf.bind(("127.0.0.1", 0))
+def keep_a_refusal(family: int, host: str, shares_port: bool = False) -> None:
+    caller = socket.socket(family, socket.SOCK_DGRAM)
+    caller.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, shares_port)
+    with socket.socket(family, socket.SOCK_DGRAM) as deaf:
+        deaf.bind((host, 0))
         deaf.connect(peer := deaf.getsockname())
         caller.connect(peer)
         caller.send(b"x")
@@ -881,6 +882,23 @@ def test_pending_refusal_of_a_datagram() -> None:
     pause()
     fails(errno.ECONNREFUSED, lambda: caller.recv(9, socket.MSG_DONTWAIT))
     same(caller.getpeername(), peer)
+
+
+def test_pending_refusal_of_a_datagram() -> None:
+    keep_a_refusal(socket.AF_INET, "127.0.0.1")
+
+
+def test_pending_refusal_over_ipv6() -> None:
+    keep_a_refusal(socket.AF_INET6, "::1")
+
+
+def test_pending_refusal_from_a_mapped_address() -> None:
+    keep_a_refusal(socket.AF_INET6, "::ffff:127.0.0.1")
+
+
+def busy_pending_refusal_from_a_mapped_address_on_a_shared_port() -> None:
+    """an unread error on a UDP socket"""
+    keep_a_refusal(socket.AF_INET6, "::ffff:127.0.0.1", shares_port=True)
 
 
 def refuse_attributes_of_a_folder() -> None:
