@@ -12,3 +12,5 @@ Topic: Tests and measurements. Three new testers, all models, found 16 faults in
 
 **Leads, by reading.** A shard that is recovered from an old copy may name a destroyed app again, which a whole restore would then bring back.
 If a cluster is lost between the `destroy` of a restored copy and the `recover` of its original, a whole restore may leave that app out. After a lost shard, a whole restore once failed for two apps of 48, for no known cause.
+
+**A lead, seen once.** A test program that got `SIGTERM` hung in `pipe_release`, while its sandboxed program held the pipe's lock in a page fault that nobody served. A killed node may hang in the same way.
