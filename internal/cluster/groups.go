@@ -31,7 +31,7 @@ func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.T
 		}
 	}
 	host, err := group.NewHost(group.Options{
-		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members}, Marks: logMarks, Gone: members.Gone,
+		Dir: dir, FS: cfg.FS, Self: peers.Self(), Transport: groupTransport{peers, members}, Marks: logMarks, Gone: members.Removed,
 		Open: func(id group.ID, dir string) (group.Machine, error) {
 			if stack, ok := directory.StackOf(id); ok {
 				return cfg.OpenMachine(stack, dir)

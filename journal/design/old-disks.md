@@ -18,7 +18,7 @@ It then enters their highest term, gives no vote in that term, and backs no log 
 | The node waits for all its neighbours | One dead machine would stop stacks that it has no part in, and a stack's replicas need not be neighbours |
 | A doubted replica counts as having lost its log | After a power loss all three have |
 | It stays silent until it has caught up | The same: the best of three doubted logs needs a vote |
-| A retired node counts as given up | It may return, with the only copy of a write. One that has a successor at its address [does count](../bugs/fixed/reboot-awaits-wiped-node.md) |
+| A retired node counts as given up | It may return, with the only copy of a write. So may one that has [a successor at its address](../bugs/fixed/reboot-awaits-wiped-node.md) |
 | The file in `/run` | On the test machine that is on the disk |
 
 ## Cost

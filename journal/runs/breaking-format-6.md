@@ -14,3 +14,9 @@ Topic: Tests and measurements. Three new testers, all models, found 16 faults in
 If a cluster is lost between the `destroy` of a restored copy and the `recover` of its original, a whole restore may leave that app out. After a lost shard, a whole restore once failed for two apps of 48, for no known cause.
 
 **A lead, seen once.** A test program that got `SIGTERM` hung in `pipe_release`, while its sandboxed program held the pipe's lock in a page fault that nobody served. A killed node may hang in the same way.
+
+## The promises at `e5b2542c`
+
+A fourth tester, a model that wrote no fix, ran `scripts/check-promises` at a load of about 147. Twelve minutes of faults lost none of 41,986 acknowledged writes, and a rolling upgrade from `62b2aab3` broke no promise.
+Two timed promises broke under that load: 11 of 82 wakes took over 500 ms, and a drain beside a restart failed 11 calls.
+By hand it lost a write in two ways: [a reused address](../bugs/fixed/reboot-awaits-wiped-node.md), and [former members](../bugs/open/old-members-revive.md).

@@ -101,16 +101,6 @@ func (v *view) Removed(id peer.ID) bool {
 	return v.removed[id]
 }
 
-// Gone reports whether a node is removed, or has come back with an empty disk and so under another ID.
-func (v *view) Gone(id peer.ID) bool {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	if old := v.members[id]; old != nil && old.Health == Retired && !v.removed[id] {
-		return slices.ContainsFunc(v.ring, func(m *member) bool { return m.ID != id && m.PeerAddr == old.PeerAddr })
-	}
-	return v.removed[id]
-}
-
 // Removals returns the nodes that have been given up for good.
 func (v *view) Removals() []peer.ID {
 	v.mu.RLock()

@@ -10,4 +10,4 @@ Status: fixed. Rank B.
 
 **Fix.** Where a tool is known to read `.env.production`, names that both files set are left to it. For other apps `.env` still wins, as it does in a clone. `deploy` names each conflict.
 
-**Test.** `aBuildGetsItsProductionVariables` in `test/e2e`.
+**Test.** `aBuildGetsItsProductionVariables`, a case of `TestBuilds`.

@@ -10,4 +10,4 @@ Status: fixed. Rank B.
 
 **Fix.** `deploy` refuses a pointer among the files to upload, if a `.gitattributes` above it names LFS. That covers a URL, the user's own clone and an unpacked archive, but not a Dockerfile's build.
 
-**Test.** `aCheckoutIsWholeOrRefused` in `test/e2e`.
+**Test.** `aCheckoutIsWholeOrRefused`, a case of `TestBuilds`.

@@ -12,4 +12,4 @@ Status: fixed. Rank B.
 
 **Cost.** The pages count against the app's disk. No new one is stored once less than a tenth of it is free.
 
-**Test.** `aRefreshedPageLastsAsLongAsItsBuild` in `test/e2e`.
+**Test.** `aRefreshedPageLastsAsLongAsItsBuild`, a case of `TestBuilds`.

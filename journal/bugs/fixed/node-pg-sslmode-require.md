@@ -10,4 +10,4 @@ Status: fixed. Rank C.
 
 **Fix.** In Node, TLS over a connection to the stack's own database checks none, unless the app names an authority. `NODE_EXTRA_CA_CERTS` was not chosen: the certificate is made at each boot of the database, often after the app's.
 
-**Test.** `nodeTrustsOnlyItsOwnDatabase` in `test/e2e`.
+**Test.** `nodeTrustsOnlyItsOwnDatabase`, a case of `TestBuilds`.

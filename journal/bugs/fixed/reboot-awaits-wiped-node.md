@@ -1,6 +1,6 @@
 # A rebooted node waited for one that had come back empty.
 
-Status: fixed. Rank C.
+Status: closed. Rank C.
 
 Found by the tester of [the rule for old disks](../../design/old-disks.md), a model, as `reboot_and_lost_disk_stay_down` and `made_while_off_then_lost_disk`. It was never released.
 
@@ -8,8 +8,8 @@ Found by the tester of [the rule for old disks](../../design/old-disks.md), a mo
 
 **Cause.** Only a removed node counted as given up.
 
-**Fix.** So does one that a new node has succeeded at its address. `status` also names the node that a voter without a log waits for.
+**Tried, and undone.** A node that another had succeeded at its address counted as given up. A second tester, a model, then lost an acknowledged write with one old disk: the node that had it booted once without its data disk, or another got its address.
 
-**Cost.** A rollback with a reboot, while the only replica that knows better loses its disk, goes unseen. That is two lost disks.
+So the wait stays, as a cost of the rule. `status` names the node, and `remove` ends it.
 
-**Test.** `TestARebootedNodeDoesNotWaitForOneThatCameBackEmpty`.
+**Test.** `TestARebootedNodeWaitsForTheRemovalOfOneThatCameBackEmpty`.

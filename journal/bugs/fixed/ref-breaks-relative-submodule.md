@@ -10,4 +10,4 @@ Status: fixed. Rank C.
 
 **Fix.** It gets the folder's own origin before submodules are fetched. Git also no longer inherits `GIT_DIR` and its like, which in a hook would aim our commands at the user's repository.
 
-**Test.** `aCheckoutIsWholeOrRefused` in `test/e2e`.
+**Test.** `aCheckoutIsWholeOrRefused`, a case of `TestBuilds`.

@@ -12,4 +12,4 @@ Status: fixed. Rank B.
 
 **Cost.** Those apps have one more process to save and wake.
 
-**Test.** `scriptsRunAsInAClone` in `test/e2e`.
+**Test.** `scriptsRunAsInAClone`, a case of `TestBuilds`.

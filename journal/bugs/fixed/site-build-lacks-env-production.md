@@ -10,4 +10,4 @@ Status: fixed. Rank B.
 
 **Fix.** A build gets the `.env.*` files, and a last step removes them.
 
-**Test.** `aBuildGetsItsProductionVariables` in `test/e2e`.
+**Test.** `aBuildGetsItsProductionVariables`, a case of `TestBuilds`.

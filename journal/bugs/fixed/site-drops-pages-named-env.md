@@ -10,4 +10,4 @@ Status: fixed. Rank B.
 
 **Fix.** Only text files of that name are left out, and `deploy` names each.
 
-**Test.** `aSiteHasAllItsFiles` in `test/e2e`.
+**Test.** `aSiteHasAllItsFiles`, a case of `TestBuilds`.

@@ -12,4 +12,4 @@ Status: fixed. Rank B.
 
 **Cost.** With such a link, all of the app's folder is uploaded.
 
-**Test.** `aSiteHasAllItsFiles` in `test/e2e`.
+**Test.** `aSiteHasAllItsFiles`, a case of `TestBuilds`.
