@@ -175,6 +175,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [destroy-on-full-disks-not-fenced](bugs/open/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app can serve again, and is deleted when the cut heals. | open |
+| [old-members-revive](bugs/open/old-members-revive.md) | A | An old disk and a former member that returns can serve old rows, and displace the newer replicas. | open |
 | [recover-passes-over-silent-copy](bugs/open/recover-passes-over-silent-copy.md) | A | `recover` can pass over a newer copy on a silent node. | open |
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that are then lost. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
@@ -644,7 +645,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
-| [reboot-awaits-wiped-node](bugs/fixed/reboot-awaits-wiped-node.md) | C | A rebooted node waited for one that had come back empty. | fixed |
+| [reboot-awaits-wiped-node](bugs/fixed/reboot-awaits-wiped-node.md) | C | A rebooted node waited for one that had come back empty. | closed |
 | [reboot-behind-cut-link](bugs/fixed/reboot-behind-cut-link.md) | C | A home that rebooted behind a cut link kept its apps down. | fixed |
 | [recheck-deadlocks-node](bugs/fixed/recheck-deadlocks-node.md) | C | One bad block could deadlock a node, which then ignored SIGTERM. | fixed |
 | [recover-after-remove](bugs/fixed/recover-after-remove.md) | C | `recover` through another node, straight after `remove`, said that the removed nodes must be removed. | fixed |
