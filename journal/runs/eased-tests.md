@@ -24,3 +24,4 @@ A second reader, a model, checked the table and corrected six rows. It compared 
 | Three removed guards | No cases | Any of 100 seeds may catch them | Unchanged |
 
 `TestAPointOutlastsAKillInItsMarkAndReachesARebuiltReplicaWithItsRelease` moved its app to a rebuilt replica as soon as that had the data. Under load it was then still a learner, to which `move` rightly refuses to go. The test now also waits until it votes.
+A second reader, a model, accepted that, and the other tests that changed with the fixes.

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/moby/sys/reexec"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	parallelSyncs  = 8
-	fuseHandleType = 0x81 // the kernel's FILEID_INO64_GEN
+	lastThreadPatience = 10 * time.Second
+	parallelSyncs      = 8
+	fuseHandleType     = 0x81 // the kernel's FILEID_INO64_GEN
 )
 
 func init() { reexec.Register(helperName, helperMain) }
@@ -27,14 +29,21 @@ func helperMain() {
 	nodeDied := make(chan os.Signal, 1)
 	signal.Notify(nodeDied, nodeDiedSignal)
 	signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGPIPE)
+	nodeGone := make(chan struct{})
 	go func() {
 		serveRequests()
+		close(nodeGone)
 		nodeDied <- nodeDiedSignal
 	}()
 	<-nodeDied
 	nodePID, err := strconv.Atoi(os.Args[len(os.Args)-1])
 	if err == nil {
-		err = unmountAll(mountSource(nodePID))
+		err = unmountAll(mountSource(nodePID)) // which frees the node's threads that wait for a volume
+		select {
+		case <-nodeGone:
+		case <-time.After(lastThreadPatience):
+		}
+		err = errors.Join(err, unmountAll(mountSource(nodePID))) // one of them may have been mounting
 		removeIdleDevices()
 	}
 	if err != nil {
