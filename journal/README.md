@@ -625,6 +625,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
 | [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
+| [killed-node-leaves-mount](bugs/fixed/killed-node-leaves-mount.md) | C | A node that was killed in a wake could leave a dead mount. | fixed |
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
 | [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
