@@ -27,7 +27,7 @@ Only a deploy is this strict. Any other boot has no version to fall back on, and
 `host/errand` serves both kinds of call, and only ever talks to the app's own port. Neither caller knows the app's domains, and its canonical host may be a CDN's anyway, so another host counts as the app's if the path is kept.
 Sending `X-Forwarded-Proto: https` from the start would mend one kind of redirect, and not the final slash or the host.
 
-A health path that leads out of the app passes, as a demand to log in always has; a scheduled call fails. A login is known by its path, its password field or its query. A refusal that redirects to any other page cannot be told from a redirect after the job, so the result names the page that answered.
+A health path that leads out of the app passes, as a demand to log in always has; a scheduled call fails. A refusal that redirects to another page cannot be told from a redirect after the job, so [both fail](../bugs/fixed/redirected-call-counts.md).
 A 4xx on the health path passes if the current release gives one too: an app that takes only its own domain would else be locked out. `deploy` says so.
 
 ## Who gets `ok`

@@ -5,7 +5,6 @@ package errand
 import (
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -78,22 +77,8 @@ func (t Target) resolve(location string) (next Target, isWithin bool) {
 	return next, strings.EqualFold(to.Hostname(), from.Hostname()) || strings.TrimSuffix(to.Path, "/") == strings.TrimSuffix(from.Path, "/")
 }
 
-var (
-	loginPath     = regexp.MustCompile(`(?i)[/_-]((log|sign)[_-]?(in|on)|auth|sso|unauthori[sz]ed|sessions?/new)(\.\w+)?/?$`)
-	passwordField = regexp.MustCompile(`(?i)<input\b[^>]*\btype=["']?password\b`)
-)
-
-// IsLoginFor reports whether t, which answered with page, is a login that stands in the way of the other.
-// Its path says so, or it asks for a password, or its query names the way back.
-func (t Target) IsLoginFor(other Target, page []byte) bool {
-	own, back := t.url(), strings.TrimSuffix(other.url().Path, "/")
-	if strings.TrimSuffix(own.Path, "/") == back {
-		return false
-	}
-	for _, values := range own.Query() {
-		if named, err := url.Parse(values[0]); err == nil && named.Path != "" && strings.TrimSuffix(named.Path, "/") == back {
-			return true
-		}
-	}
-	return loginPath.MatchString(own.Path) || passwordField.Match(page)
+// IsFormOf reports whether t has the other's path, but for a final slash or a prefix such as a language's.
+func (t Target) IsFormOf(other Target) bool {
+	own, asked := strings.TrimSuffix(t.url().Path, "/"), strings.TrimSuffix(other.url().Path, "/")
+	return own == asked || asked != "" && strings.HasSuffix(own, asked)
 }

@@ -16,9 +16,6 @@ import (
 	"tidewell/internal/host/errand"
 )
 
-// maxPageBytes is how much of an answer is searched for a login form.
-const maxPageBytes = 64 << 10
-
 // maxOpenCalls bounds the unanswered calls of one path. A call has no time limit, as no request has.
 const maxOpenCalls = 16
 
@@ -66,16 +63,13 @@ func (s *Scheduler) call(ctx context.Context, via *upstream.Pool, id app.ID, pat
 	defer end()
 	path, _, _ = strings.Cut(path, "#") // which only an earlier release has accepted
 	job := errand.Target{Host: id.Name() + "." + s.domain, Path: path}
-	var page []byte
 	answer, err := errand.Follow(func(request *http.Request) (*http.Response, error) {
 		response, err := via.Do(ctx, request, nil)
 		if err != nil {
 			return nil, err
 		}
 		defer response.Close()
-		if page, err = io.ReadAll(io.LimitReader(response, maxPageBytes)); len(page) == maxPageBytes && err == nil {
-			_, err = io.Copy(io.Discard, response)
-		}
+		_, err = io.Copy(io.Discard, response)
 		return response.Response, err
 	}, job, http.Header{"Tidewell-Schedule": {due.UTC().Format(time.RFC3339)}})
 	if err != nil {
@@ -87,10 +81,10 @@ func (s *Scheduler) call(ctx context.Context, via *upstream.Pool, id app.ID, pat
 	switch {
 	case answer.IsRedirect():
 		return "", fmt.Errorf("the app answered %s, and its redirect to %.200q leads out of it or in circles", status, answer.Header.Get("Location"))
-	case answer.From.IsLoginFor(job, page):
-		return "", fmt.Errorf("the app answered %s, as if to ask for a login", status)
 	case answer.StatusCode >= http.StatusBadRequest:
 		return "", fmt.Errorf("the app answered %s", status)
+	case !answer.From.IsFormOf(job): // a refusal and a finished job can redirect alike
+		return "", fmt.Errorf("the app answered %s, after a redirect that does not show whether the job ran", status)
 	}
 	return status, nil
 }

@@ -16,7 +16,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
-	"tidewell/internal/known"
 )
 
 const handlerTime = 48 * time.Hour
@@ -59,7 +58,8 @@ func TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer(t *testing.T) {
 		"http://shop.example/job?a=1":    {" shop.example/job?a=1", "200 OK"},
 		"/job/?a=1":                      {" shop.localhost/job/?a=1", `200 OK at "/job/?a=1"`},
 		"/door?next=/job%3Fa%3D1":        {second: " shop.localhost/door?next=/job%3Fa%3D1"},
-		"https://shop.localhost/done":    {"https shop.localhost/done", `200 OK at "/done"`},
+		"https://shop.localhost/done":    {second: "https shop.localhost/done"},
+		"/en/job?a=1":                    {" shop.localhost/en/job?a=1", `200 OK at "/en/job?a=1"`},
 		"/users/sign_in":                 {second: " shop.localhost/users/sign_in"},
 		"/anmelden":                      {second: " shop.localhost/anmelden"},
 		"https://login.example/":         {},
@@ -92,5 +92,5 @@ func TestACallThatIsSentAwayToTheFrontPageHasFailed(t *testing.T) {
 	defer server.Close()
 	pool := upstream.NewPool(func(context.Context) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
 	_, err := (&Scheduler{domain: "localhost"}).call(t.Context(), pool, app.NewID("shop"), "/job", time.Now())
-	known.Bug(t, "guessed-answers", func(t known.T) { require.Error(t, err) })
+	require.ErrorContains(t, err, `200 OK at "/"`)
 }
