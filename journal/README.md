@@ -188,7 +188,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | partly fixed |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
-| [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and three failures pass for success: a scheduled call that is redirected away, a body with no length whose writer crashed, and a release that gives only 404. | open |
+| [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and two failures pass for success: a body with no length whose writer crashed, and a release that gives only 404. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
 | [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` can get another `=`. | open |
 | [poll-changes-register](bugs/open/poll-changes-register.md) | B | A wake lowers the register that holds `poll`'s timeout, and inline code goes on using it. | open |
@@ -461,6 +461,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
+| [redirected-call-counts](bugs/fixed/redirected-call-counts.md) | B | A scheduled call that was sent away to a page that is no login counted as done. | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
 | [refusing-release-goes-live](bugs/fixed/refusing-release-goes-live.md) | B | A release that turned every request away replaced a working one. | fixed |
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
