@@ -47,7 +47,8 @@ func TestADownloadFromTheArchiveEndsBeforeTheDiskIsFull(t *testing.T) {
 
 func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, loneArchivingNode(t))
+	opts := loneArchivingNode(t)
+	c := harness.Start(t, opts)
 	n := c.Nodes[0]
 	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
 	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
@@ -66,9 +67,12 @@ func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 	first, withRoom := write("a"), write("b")
 	require.Greater(t, withRoom, first)
 
-	var disk unix.Statfs_t
-	require.NoError(t, unix.Statfs(n.Dir, &disk))
-	run(t, "fallocate", "-l", fmt.Sprint(int64(disk.Bavail)*disk.Bsize-160<<20), n.Dir+"/filler")
+	leave := func(bytes int64) {
+		var disk unix.Statfs_t
+		require.NoError(t, unix.Statfs(n.Dir, &disk))
+		run(t, "fallocate", "-l", fmt.Sprint(int64(disk.Bavail)*disk.Bsize-bytes), fmt.Sprint(n.Dir, "/filler", bytes))
+	}
+	leave(160 << 20)
 	marks := 0
 	c.Eventually("a mark is refused", func() bool {
 		marks++
@@ -76,5 +80,14 @@ func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 		return err != nil && strings.Contains(string(out), "takes no new point")
 	})
 	before, after := write("c"), write("d")
-	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, after, before) })
+	require.Greater(t, after, before)
+
+	leave(80 << 20)
+	last := write("e")
+	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, last, after) })
+
+	c.Kill()
+	c = harness.Start(t, opts)
+	c.Tidewell("restore-cluster")
+	c.Tidewell("run", "shop", "ls", "/data/c", "/data/d")
 }

@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/bucket"
+	"tidewell/internal/store/room"
 	"tidewell/internal/store/volume"
 )
 
@@ -75,7 +76,7 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	}
 	name := a.lineage.pathOf(id, next.place)
 	err = a.lineage.Bucket.Write(ctx, name+dataSuffix, func(w io.Writer) error {
-		bytes, err := a.writeChanges(a.paced(ctx, w), id, from, next.point())
+		bytes, err := a.writeChanges(a.paced(ctx, sparingDisk(w, a.freeBytes)), id, from, next.point())
 		if from.ID != 0 {
 			next.Bytes += bytes
 		}
@@ -209,6 +210,19 @@ func (a *Archiver) writeChanges(w io.Writer, id app.ID, from, to ledger.Point) (
 // paced makes way for wakes.
 func (a *Archiver) paced(ctx context.Context, w io.Writer) io.Writer {
 	return pacedWriter{w, func(bytes int) error { return errors.Join(ctx.Err(), a.Stacks.Pace.Throttle(ctx, "archive", bytes)) }}
+}
+
+func (a *Archiver) freeBytes() int64 { return a.Cluster.DiskFree(a.Cluster.Peers.Self()) }
+
+// sparingDisk ends an upload under which the disk has lost half its room and is all but full: no block that it reads is freed meanwhile.
+func sparingDisk(w io.Writer, freeBytes func() int64) io.Writer {
+	before := freeBytes()
+	return pacedWriter{w, func(int) error {
+		if free := freeBytes(); free > 0 && free < before/2 && room.IsShort(0, free) {
+			return room.ErrShort
+		}
+		return nil
+	}}
 }
 
 type pacedWriter struct {

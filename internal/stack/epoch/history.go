@@ -104,8 +104,8 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	release, deployed := state.Release()
 	period := release.KeepsHistoryFor()
 	outlived, overdue := ledger.Outlived(state.History.Points, now, period+e.node.UnconfirmedTime(period)), state.HistoryIsOverdue(now)
+	bases, archived := e.node.ArchiveBases()
 	if !deployed || release.KeepsHistoryFor() == app.NoHistory {
-		bases, archived := e.node.ArchiveBases()
 		if !deployed || !archived {
 			return forgetAll(state.History), ErrNoHistory
 		} else if cause != "" && !cause.IsRoutine() {
@@ -115,12 +115,19 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 		overdue = true
 	}
 	space := e.node.HistoryRoom(state)
+	short := space.AutomaticBytes == 0
+	if short && archived {
+		space.AutomaticBytes = space.ArchiveBytes
+	}
 	excess, bytes, err := e.tenure.Machine().Fit(state, space)
 	if err != nil {
 		return nil, err
 	}
+	if short {
+		excess = append(excess, ledger.Unneeded(state.History.Points, bases)...)
+	}
 	edit := ledger.Edit{Bytes: bytes}
-	if space.AutomaticBytes == 0 {
+	if space.AutomaticBytes == 0 || short && !cause.IsRoutine() {
 		refusal = ErrNoHistoryRoom
 	} else if cause != "" {
 		edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}

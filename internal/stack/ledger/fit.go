@@ -12,8 +12,10 @@ import (
 type Room struct {
 	// Bytes is the app's own bound.
 	Bytes int64
-	// AutomaticBytes is what the disks can spare for automatic points, beyond all others. With none, no point is made.
+	// AutomaticBytes is what the disks can spare for automatic points, beyond all others. With none, a disk is short.
 	AutomaticBytes int64
+	// ArchiveBytes is what a short disk can still spare for the points that the archive needs.
+	ArchiveBytes int64
 	// BundleBytes returns what some releases' files take together.
 	BundleBytes func(digests []string) int64
 }

@@ -43,6 +43,12 @@ func NotForArchive(points []Point, bases []uint64) (ids []uint64) {
 	return ids
 }
 
+// Unneeded lists the automatic points that the archive can do without.
+func Unneeded(points []Point, bases []uint64) []Point {
+	ids := NotForArchive(points, bases)
+	return slices.DeleteFunc(slices.Clone(points), func(p Point) bool { return p.Cause.Rank() > app.Automatic || !slices.Contains(ids, p.ID) })
+}
+
 // beyondBounds leaves room for one more point. Automatic ones go first, but for the newest, and then the oldest.
 // The recent releases count, whether points name them or not.
 func (s State) beyondBounds(points []Point) (excess []Point) {

@@ -3,7 +3,7 @@
 // What can be made again goes first, and confirmed data never:
 //
 //  1. [IsTight]: an app's automatic points shrink to [TightHistoryBytes].
-//  2. [IsShort]: they go, passing work ends, and new marks, rewinds and forks are refused.
+//  2. [IsShort]: they go, but [ForArchive], passing work ends, and new marks, rewinds and forks are refused.
 //  3. [ToGrow]: volumes stop growing, the largest first.
 //  4. [ToUnshare]: blocks that a point or a fork also has can no longer be overwritten.
 package room
@@ -21,6 +21,8 @@ const (
 	marginBytes = 256 << 20
 	// smallVolumeBytes is what any volume may hold. It could not help a full disk by stopping.
 	smallVolumeBytes = 64 << 20
+	// archiveSlackBytes is for what is overwritten before a point that has lost its room is dropped.
+	archiveSlackBytes = 32 << 20
 )
 
 // ErrShort refuses or ends work for which a disk has no room.
@@ -42,4 +44,9 @@ func ToGrow(usedBytes, freeBytes int64) int64 {
 // ToUnshare returns how much a volume may overwrite of the blocks that stay on the disk for others. It may be negative.
 func ToUnshare(usedBytes, freeBytes int64) int64 {
 	return freeBytes - min(max(usedBytes, smallVolumeBytes), marginBytes)
+}
+
+// ForArchive returns what the points that the archive needs may take of a short disk. They go well before they would cost a write.
+func ForArchive(dataBytes, freeBytes int64) int64 {
+	return min(max(ToUnshare(dataBytes, freeBytes)-archiveSlackBytes, 0)/2, TightHistoryBytes)
 }

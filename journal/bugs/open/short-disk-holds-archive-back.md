@@ -1,13 +1,18 @@
-# While a replica's disk is too short for any point, an app's writes are not archived.
+# While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived.
 
-Status: open. Rank A.
+Status: partly fixed. Rank A.
 
 **Found by** a model that listed the manual's limits. It is what the fix for [apps without history](../fixed/app-without-history-not-archived.md) left.
 
-**How it shows.** The app still takes writes, but the archive stays at its last point until there is room. `status` reports that. If the cluster is lost meanwhile, so are those writes.
+**How it showed.** The app still took writes, but the archive stayed at its last point until there was room, as `status` reported. For a large app that began with 8 GiB still free.
 
-**Cause.** An upload is the difference of two points, and `HistoryRoom` allows no new one while any replica's disk is short.
+**Cause.** An upload is the difference of two points, and none was made while any replica's disk was short.
 
-**Not attempted.** A point kept for the archive would pin old blocks, so writes would fail sooner. One that is dropped as soon as it is uploaded would not do so for long, but the next upload would be the whole app.
+**Fixed.** With an archive, a short disk still takes routine points. Only the newest and those that uploads build on stay, in at most 64 MiB, and in half of what may be overwritten. An upload ends if the disk fills under it.
 
-**Test.** `TestWhatAShortDiskStillTakesIsArchived` in `test/faults` is expected to fail.
+**Left.** In the last 64 to 256 MiB, by the app's size, a shared block cannot be overwritten, so a point would make a database fail that otherwise runs. Points stop 32 MiB before that.
+A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
+
+**Cost.** An app that overwrites more than that room in a minute is uploaded whole each time. One that overwrites the disk's whole spare room within the 2 s between two looks gets `ENOSPC` until the next.
+
+**Tests.** `TestWhatAShortDiskStillTakesIsArchived` in `test/faults`, whose assertion at 80 MiB is expected to fail, and `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
