@@ -179,7 +179,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-passes-over-silent-copy](bugs/open/recover-passes-over-silent-copy.md) | A | `recover` can pass over a newer copy on a silent node. | open |
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that are then lost. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
-| [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is too short for any point, an app's writes are not archived. | open |
+| [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived. | partly fixed |
 | [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed that is wiped while it is cut off founds a second cluster, whose apps are later set aside. | open |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
