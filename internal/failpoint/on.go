@@ -3,6 +3,7 @@
 package failpoint
 
 import (
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -21,7 +22,7 @@ var (
 // $TIDEWELL_FAILPOINTS/PID.STEP, which is renamed to PID.STEP.hit when it fires.
 // The actions are "kill" and "stop", for the whole process, and "wait", which
 // holds this step alone until the test removes the .hit file. "delay DURATION" is not
-// renamed: it holds every hit for that long, or until the test removes it.
+// renamed: it holds every hit for that long, or until the test removes it. "after N ACTION" lets N hits pass first.
 func Hit(step string) {
 	if armedDir == "" {
 		return
@@ -32,6 +33,13 @@ func Hit(step string) {
 		delay, _ := time.ParseDuration(text)
 		holdWhileExists(armed, delay)
 		return
+	}
+	if text, ok := strings.CutPrefix(string(action), "after "); ok {
+		count, then, _ := strings.Cut(text, " ")
+		if n, _ := strconv.ParseInt(count, 10, 64); countHit(armed) <= n {
+			return
+		}
+		action = []byte(then)
 	}
 	if err != nil || os.Rename(armed, armed+".hit") != nil {
 		return
@@ -52,6 +60,18 @@ func Hit(step string) {
 func HitFor(app, step string) {
 	Hit(step)
 	Hit(step + "@" + app)
+}
+
+// countHit returns which hit this is since the step was armed. PID.STEP.count has a byte for each.
+func countHit(armed string) int64 {
+	file, err := os.OpenFile(armed+".count", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	_, _ = file.WriteString(".")
+	count, _ := file.Seek(0, io.SeekCurrent)
+	return count
 }
 
 func holdWhileExists(path string, limit time.Duration) {

@@ -43,5 +43,5 @@ func (t *Trap) Await() {
 
 // Release disarms the trap, and lets a step that waits in it go on.
 func (t *Trap) Release() {
-	_, _ = os.Remove(t.path), os.Remove(t.path+".hit")
+	_, _, _ = os.Remove(t.path), os.Remove(t.path+".hit"), os.Remove(t.path+".count")
 }
