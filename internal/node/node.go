@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	n.stacks.Close(grace)
 	doors.drain(grace, n.cluster.Peers)
 	n.stacks.AwaitStoppingHomes(grace)
-	doors.calls.FinishChanges(grace)
+	doors.calls.FinishOrders(grace)
 	return failure
 }
 

@@ -55,3 +55,39 @@ func TestADeployOutlastsTheStopOfTheNodeThatWasCalled(t *testing.T) {
 	require.Equal(t, "second", a.read(home).Label)
 	c.Eventually("the node exits", func() bool { return !entry.Running() })
 }
+
+func TestACommandAndABackupOutlastTheStopOfTheNodeThatWasCalled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	entry, home := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", home)
+	start := func(args ...string) func() error {
+		cmd := c.Command(args...)
+		return inBackground(func() error {
+			if output, err := cmd.CombinedOutput(); err != nil {
+				return fmt.Errorf("%s: %w: %s", args[0], err, output)
+			}
+			return nil
+		})
+	}
+	awaitLocks := func(granted string) {
+		c.Eventually("the table has such a lock", func() bool {
+			return c.SQL(a.name, "SELECT count(*) FROM pg_locks WHERE relation = 'tally'::regclass AND granted = "+granted) != "0"
+		})
+	}
+	ran := start("run", a.name, "--", "sh", "-c", `psql "$DATABASE_URL" -c BEGIN -c 'LOCK tally' -c '\! until [ -e /data/go ]; do sleep 0.05; done'`)
+	awaitLocks("true")
+	saved := start("backup", a.name, harness.TempDir(t)+"/saved")
+	awaitLocks("false")
+	entry.Signal(syscall.SIGTERM)
+	c.Eventually("the node takes no more deploys", func() bool {
+		_, err := c.API(entry).Deploy(c.Context(), "absent", client.Change{}, io.Discard)
+		return !entry.Running() || strings.Contains(fmt.Sprint(err), "this node is stopping")
+	})
+	release := c.Command("run", a.name, "touch", "/data/go")
+	release.Env = append(release.Env, "TIDEWELL_API="+home.API)
+	require.NoError(t, release.Run())
+	require.NoError(t, ran())
+	require.NoError(t, saved())
+	c.Eventually("the node exits", func() bool { return !entry.Running() })
+}

@@ -57,9 +57,8 @@ type API struct {
 	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
 	uploaded, tried                  receipts
 	calls, uploads, builds, logReads turns
-	// changing is read-locked by each deploy and restore that entered here.
-	changing sync.RWMutex
-	expiring sync.Map // the IDs that WatchExpiry watches
+	orders                           orders
+	expiring                         sync.Map // the IDs that WatchExpiry watches
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -75,7 +74,7 @@ func New(opts Options) *API {
 	a.creations = newCreations(runtime.NumCPU())
 
 	a.Handle("GET /v1/nodes", a.listNodes)
-	a.Handle("POST /v1/nodes/{node}/drain", a.drain)
+	a.Handle(drainPattern, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", a.drain)
 	a.Handle("POST /v1/nodes/{node}/prepare-reboot", a.prepareReboot)
 	a.Handle("DELETE /v1/nodes/{node}", a.removeNode)
@@ -104,19 +103,19 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
-	a.handleAtHome(deployPattern, a.createForDeploy, a.deploy)
+	a.handleAtHome("POST /v1/apps/{name}/releases", a.createForDeploy, a.deploy)
 	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
-	a.handleAtHome("POST /v1/apps/{name}/backup/database", nil, a.dumpDatabase)
-	a.handleAtHome("POST /v1/apps/{name}/backup/data", nil, a.archiveData)
+	a.handleAtHome(dumpPattern, nil, a.dumpDatabase)
+	a.handleAtHome(dataPattern, nil, a.archiveData)
 	a.handleAtHome("GET /v1/apps/{name}/points", nil, a.history)
 	a.handleAtHome("POST /v1/apps/{name}/points", nil, a.mark)
 	a.handleAtHome("GET /v1/apps/{name}/rewind", nil, a.previewRewind)
 	a.handleAtHome("POST /v1/apps/{name}/unarchive", a.createToUnarchive, a.unarchive)
-	a.handleAtHome(rewindPattern, nil, a.rewind)
+	a.handleAtHome("POST /v1/apps/{name}/rewind", nil, a.rewind)
 	a.handleAtHome("POST /v1/apps/{name}/points/present", nil, a.markForFork)
 	a.handleAtHome("POST /v1/apps/{name}/origin", a.createFork, a.fork)
-	a.handleAtHome(restorePattern, nil, a.restore)
-	a.handleAtHome("POST /v1/apps/{name}/tunnel/{part}", nil, a.tunnel)
+	a.handleAtHome("POST /v1/apps/{name}/restore", nil, a.restore)
+	a.handleAtHome(tunnelPattern, nil, a.tunnel)
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	peer.Handle(a.peers, fateCall, a.serveFate)

@@ -8,6 +8,6 @@ That run's record was not kept, so the link to it is inferred. Four more runs di
 **Cause.** A home gives a deploy 30 s, but the node that only relayed it exited without a look at its API's calls. The test's app has files, so its old version [stops first](../../design/stop-first.md), and boots again when the deploy is called off.
 That part of a node's stop is older than the rebuilt life cycle.
 
-**Fix.** As its last step, a node that stops refuses new deploys and restores, and gives those under way 30 s. Commands and backups are still cut: they cost the app nothing.
+**Fix.** As its last step, a node that stops refuses new deploys and restores, and gives those under way 30 s. [Other orders](stop-cuts-relayed-orders.md) followed later.
 
 **Test.** `TestADeployOutlastsTheStopOfTheNodeThatWasCalled`.
