@@ -673,6 +673,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
+| [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
 | [stop-outlasts-grace](bugs/fixed/stop-outlasts-grace.md) | C | A stop that meets a deploy, a stubborn old version and long polls runs out of time, and loses the cache. | fixed |
 | [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
