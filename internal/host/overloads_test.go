@@ -171,9 +171,27 @@ func TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore(t *testing.T) {
 	var dump bytes.Buffer
 	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
 	require.NoError(t, err)
-	if err := s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)); err != nil {
-		require.ErrorContains(t, err, "public.matches")
+	restore := func(paths map[string]string) error {
+		backup := backupOf(bytes.NewReader(dump.Bytes()), 0, io.Discard)
+		backup.SearchPaths = paths
+		return s.LoadBackup(s.context(), backup)
 	}
+	require.ErrorContains(t, restore(nil), "public.matches")
+	require.Equal(t, 1, matches())
+
+	require.NoError(t, restore(map[string]string{"usual": "public"}))
+	require.Zero(t, matches(), "it was told to compare as text")
+	var asText bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &asText, io.Discard)
+	require.NoError(t, err)
+
+	_, err = s.database().Exec(s.context(), "ALTER DATABASE app SET search_path = public, aside")
+	require.NoError(t, err)
+	require.NoError(t, restore(nil))
+	require.Equal(t, 1, matches())
+
+	dump = asText
+	err = restore(nil)
 	after := matches()
-	known.Bug(t, "lone-dump-guesses-operator", func(t known.T) { assert.Equal(t, 1, after) })
+	known.Bug(t, "lone-dump-guesses-operator", func(t known.T) { assert.True(t, err != nil || after == 0) })
 }

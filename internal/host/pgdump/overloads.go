@@ -77,7 +77,7 @@ func (l *Loader) execute(ctx context.Context, statement string) error {
 // defineOnAppsPath keeps a definition only if no overload has taken a built-in's place in it. Otherwise it
 // makes it again under the empty path, and gives the functions in it the app's for that long.
 func (l *Loader) defineOnAppsPath(ctx context.Context, statement string) error {
-	if err := l.noteUsualPath(ctx, statement); err != nil {
+	if err := cmp.Or(l.noteUsualPath(ctx, statement), l.refuseDoubtful(ctx, statement)); err != nil {
 		return err
 	}
 	trial, err := l.defineIfRight(ctx, statement)
@@ -127,7 +127,7 @@ func (l *Loader) defineIfRight(ctx context.Context, statement string) (binding, 
 func (l *Loader) defineInTransaction(ctx context.Context, statement string) (b binding, _ error) {
 	begin := "BEGIN;"
 	if path, ok := l.pathFor(statement); ok {
-		begin += "SELECT pg_catalog.set_config('search_path', " + literal(path) + ", true);"
+		begin += localPath(path)
 	}
 	if !computes.MatchString(statement) {
 		begin += builtInsFirst

@@ -1,13 +1,17 @@
-# A dump that is restored without `search-paths.json` can get another `=`.
+# A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that.
 
-Status: open. Rank B.
+Status: partly fixed. Rank B.
 
 **Found by** a tester of the restore's fixes, a model. It is what [saving the search paths](../fixed/restore-guesses-operator.md) left.
 
-**How it shows.** A view joins with `USING` on `citext`, from a schema that is not on the app's path. The restore succeeds, and the view then compares as `text`: it finds no match where it found one.
+**How it showed.** A view joined with `USING` on `citext`, from a schema that was not on the app's path. The restore succeeded, and the view then compared as `text`: it found no match where it had found one.
 
 **Cause.** Both forms of the view are dumped as the same text, so the loader goes by the app's search path.
 
-**Not attempted.** The right operator cannot be had from the dump alone. The loader could refuse one in which the path decides, but that would also refuse dumps that restore rightly today.
+**Fixed.** The loader now tries such a definition with and without the other schemas that have an `=`. If the operators differ it refuses the dump, and says how to choose either.
 
-**Test.** `TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore` in `internal/host` is expected to fail.
+**Left.** The reverse: a definition that compared as `text`, because it was made under another path than the app's, comes back as `citext`. The dump cannot tell, and refusing this too would refuse every dump that joins on `citext` in the usual way.
+
+**Cost.** A dump whose view did compare as `text` needs a `search-paths.json`. With an `=` beyond the path, each such definition is made three times.
+
+**Test.** `TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore` in `internal/host`, whose last assertion is expected to fail.
