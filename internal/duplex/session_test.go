@@ -56,3 +56,34 @@ func TestASessionOutlastsTheFailureOfItsServerWhileTheCallerHasMoreToRead(t *tes
 	time.Sleep(orphanTime + time.Second/2) // the caller is slow
 	requireBytesThenReset(t, caller, size)
 }
+
+func TestASlowServerGetsAllFromACallerThatWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
+	const size = 32 << 20
+	toCaller, caller := connected(t)
+	toServer, server := connected(t)
+	go SpliceSession(t.Context(), Stream{toCaller, toCaller}, Stream{toServer, toServer})
+	go func() {
+		_, _ = caller.Write(make([]byte, size)) // the count below shows a failure
+		_ = caller.CloseWrite()
+	}()
+	for began := time.Now(); time.Since(began) < orphanTime*3/2; time.Sleep(20 * time.Millisecond) {
+		_, err := server.Write([]byte("+OK"))
+		require.NoError(t, err)
+	}
+	got, err := io.Copy(io.Discard, server)
+	require.NoError(t, err)
+	require.EqualValues(t, size, got)
+}
+
+func TestACallerThatClosesOnUnreadRepliesLosesInputWithNoSessionToo(t *testing.T) {
+	server, caller := connected(t)
+	_, err := server.Write([]byte("+OK"))
+	require.NoError(t, err)
+	require.NoError(t, caller.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+	sent, _ := caller.Write(make([]byte, 64<<20)) // as much as the kernel takes
+	require.NoError(t, caller.Close())
+	got, err := io.Copy(io.Discard, server)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+	require.Less(t, got, int64(max(sent, 1)))
+}
