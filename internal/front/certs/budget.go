@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 // that succeeds makes one order, and one that fails makes one for each kind of challenge.
 const (
 	budgetPrefix = "acme-budget/"
+	// failuresKey has the failed attempts of all apps. Past maxFailures, those that have failed make no more.
+	failuresKey, maxFailures = "acme-failures", 50
 
 	maxAttempts, attemptsWindow = 50, 3 * time.Hour
 	// An attempt counts as a failure until it has succeeded, so that a burst cannot outrun the count.
@@ -51,6 +54,8 @@ type attempt struct {
 // age is the same for one that a wrong clock has dated ahead, so that it too goes in the end.
 func (a attempt) age() time.Duration { return time.Since(time.Unix(a.Unix, 0)).Abs() }
 
+func (a attempt) isAwaited() bool { return a.Outcome == underWay && a.age() < attemptTime }
+
 // budget keeps each app's recent attempts in the directory, so that all nodes share them.
 type budget struct {
 	directory entries
@@ -81,8 +86,13 @@ func (b *budget) after(first eventHandler) eventHandler {
 
 func (b *budget) spend(ctx context.Context, host string, isRenewal bool) error {
 	for {
-		err := b.edit(ctx, host, func(attempts []attempt) ([]attempt, error) {
-			return append(attempts, attempt{Host: host, Unix: time.Now().Unix()}), allows(attempts, host, isRenewal)
+		failures, _, err := b.read(ctx, failuresKey)
+		if err != nil {
+			return err
+		}
+		err = b.editApp(ctx, host, func(attempts []attempt) ([]attempt, error) {
+			refusal := cmp.Or(allows(attempts, host, isRenewal), sparesOthers(attempts, host, isRenewal, len(failures)))
+			return append(attempts, attempt{Host: host, Unix: time.Now().Unix()}), refusal
 		})
 		if errors.Is(err, errBudgetSpent) {
 			slog.Warn("no certificate is ordered", "host", host, "error", err)
@@ -106,7 +116,7 @@ func allows(attempts []attempt, host string, isRenewal bool) error {
 		if ofApp++; a.Host == host {
 			ofHost++
 		}
-		if a.Outcome == underWay && a.age() < attemptTime {
+		if a.isAwaited() {
 			awaited++
 		}
 	}
@@ -123,8 +133,27 @@ func allows(attempts []attempt, host string, isRenewal bool) error {
 	return fmt.Errorf("%w: %d have failed in %v", errBudgetSpent, ofApp, failuresWindow)
 }
 
+// sparesOthers keeps the rest of the account for apps that have not failed, once the cluster has had so many failures.
+func sparesOthers(attempts []attempt, host string, isRenewal bool, failures int) error {
+	awaited := 0
+	for _, a := range attempts {
+		switch {
+		case isRenewal && a.Host != host:
+		case a.Outcome == failed && failures >= maxFailures:
+			return fmt.Errorf("%w: its own are among %d in the cluster that have failed in %v", errBudgetSpent, failures, attemptsWindow)
+		case a.isAwaited():
+			awaited++
+		}
+	}
+	if awaited > 0 && failures+awaited >= maxFailures {
+		return errUnderWay
+	}
+	return nil
+}
+
 func (b *budget) settle(ctx context.Context, host string, result outcome) error {
-	return b.edit(context.WithoutCancel(ctx), host, func(attempts []attempt) ([]attempt, error) {
+	ctx = context.WithoutCancel(ctx)
+	err := b.editApp(ctx, host, func(attempts []attempt) ([]attempt, error) {
 		for i, a := range slices.Backward(attempts) {
 			if a.Host == host && a.Outcome == underWay {
 				attempts[i].Outcome = result
@@ -133,29 +162,46 @@ func (b *budget) settle(ctx context.Context, host string, result outcome) error 
 		}
 		return attempts, nil
 	})
+	if result != failed {
+		return err
+	}
+	return errors.Join(err, b.edit(ctx, failuresKey, func(failures []attempt) ([]attempt, error) {
+		return append(failures[max(len(failures)+1-maxFailures, 0):], attempt{Unix: time.Now().Unix(), Outcome: failed}), nil
+	}))
 }
 
-// edit stores what change makes of the recent attempts of the app at host, and tries again if another node has come between.
-func (b *budget) edit(ctx context.Context, host string, change func([]attempt) ([]attempt, error)) error {
+func (b *budget) editApp(ctx context.Context, host string, change func([]attempt) ([]attempt, error)) error {
 	name, err := b.appAt(ctx, host)
 	if err != nil {
 		return err
 	}
+	return b.edit(ctx, budgetPrefix+name, change)
+}
+
+// read returns the recent attempts under a key.
+func (b *budget) read(ctx context.Context, key string) (attempts []attempt, _ directory.Entry, _ error) {
+	entry, err := b.directory.Get(ctx, key)
+	if err == nil {
+		err = cbor.Unmarshal(entry.Value, &attempts)
+	}
+	if err != nil && !errors.Is(err, directory.ErrNotFound) {
+		return nil, entry, fmt.Errorf("read %s: %w", key, err)
+	}
+	return slices.DeleteFunc(attempts, func(a attempt) bool { return a.age() >= attemptsWindow }), entry, nil
+}
+
+// edit stores what change makes of them, and tries again if another node has come between.
+func (b *budget) edit(ctx context.Context, key string, change func([]attempt) ([]attempt, error)) error {
 	for {
-		var attempts []attempt
-		entry, err := b.directory.Get(ctx, budgetPrefix+name)
+		attempts, entry, err := b.read(ctx, key)
 		if err == nil {
-			err = cbor.Unmarshal(entry.Value, &attempts)
+			attempts, err = change(attempts)
 		}
-		if err != nil && !errors.Is(err, directory.ErrNotFound) {
-			return fmt.Errorf("read the orders of %s: %w", name, err)
-		}
-		attempts, err = change(slices.DeleteFunc(attempts, func(a attempt) bool { return a.age() >= attemptsWindow }))
 		if err != nil {
 			return err
 		}
 		value, _ := cbor.Marshal(attempts) // strings and numbers always encode
-		if _, err = b.directory.Put(ctx, budgetPrefix+name, value, entry.Version); !errors.Is(err, directory.ErrConflict) || !wait.For(ctx, rand.N(budgetPoll)) {
+		if _, err = b.directory.Put(ctx, key, value, entry.Version); !errors.Is(err, directory.ErrConflict) || !wait.For(ctx, rand.N(budgetPoll)) {
 			return err
 		}
 	}

@@ -56,3 +56,26 @@ func TestABurstWaitsForItsOutcomesAndSuccessesAreCountedToo(t *testing.T) {
 		require.NoError(t, try("b.test", succeeded))
 	})
 }
+
+func TestFailingAppsLeaveOrdersForOthers(t *testing.T) {
+	const accountOrders, ordersPerFailure = 300, 2
+	withBudget(t, func(b *budget, try func(string, outcome) error) {
+		orders := 0
+		for range attemptsWindow / failuresWindow {
+			time.Sleep(failuresWindow)
+			for _, name := range "abcdefghijklmnopqrstuvwxy" {
+				for i := range 2 * maxFailuresPerApp {
+					if try(fmt.Sprintf("%c%d.test", name, i), failed) == nil {
+						orders += ordersPerFailure
+					}
+				}
+			}
+		}
+		require.Less(t, orders, accountOrders*2/3)
+		require.NoError(t, try("z.test", succeeded), "an app that has not failed")
+		require.NoError(t, b.spend(t.Context(), "aged.test", true), "the renewal of a name that has not")
+		require.ErrorIs(t, b.spend(t.Context(), "a0.test", true), errBudgetSpent)
+		time.Sleep(attemptsWindow)
+		require.NoError(t, try("a0.test", succeeded))
+	})
+}
