@@ -57,7 +57,7 @@ A sleeping stack leaves a slow home by itself, as a standby bears only 100 ms of
 A pair that fits and is in date needs no quorum to vouch for it. So a handshake reads key and chain from any copies, at once, while certmagic makes its five quorum reads behind it. One record for both was not needed, and earlier releases could not read it.
 
 Orders are counted for each app, in the directory. A flat budget cannot work: an honest app needs 40 certificates at once, and 40 failing ones cost 80 orders. So an attempt counts as a failure until it succeeds, ten of those are allowed
-in an hour, and a burst waits for outcomes. The tenant that had caused 300 orders now caused 20. Five such tenants could still spend the account in three hours, so [failures are also added up](../bugs/open/tenants-spend-certificate-orders.md).
+in an hour, and a burst waits for outcomes. The tenant that had caused 300 orders now caused 20. Five such tenants could still spend the account in three hours, so [failures are also added up](../bugs/fixed/tenants-spend-certificate-orders.md).
 
 ## What each operation needs
 
