@@ -15,6 +15,7 @@ const (
 	setGSBase        = 0x1001 // ARCH_SET_GS
 	setFSBase        = 0x1002 // ARCH_SET_FS
 	maxArgumentBytes = 2 << 20
+	pollEntryBytes   = 8
 )
 
 // addProcess adds all that follows the memory: descriptors, settings and threads.
@@ -95,6 +96,10 @@ func (b *program) addResume(p *process, th *thread) {
 		if page := word &^ (pageBytes - 1); page != 0 && isTenantRange(page, page+pageBytes) {
 			t.Call(unix.SYS_MADVISE, page, pageBytes, unix.MADV_POPULATE_READ).Allow()
 		}
+	}
+	// The usher interrupts a poll, and the kernel spins on a missing page while a stop is pending.
+	if start, end := regs.Rdi&^(pageBytes-1), regs.Rdi+uint64(uint32(regs.Rsi))*pollEntryBytes; regs.Orig_rax == unix.SYS_POLL && start < end {
+		t.Call(unix.SYS_MADVISE, start, end-start, unix.MADV_POPULATE_READ).Allow()
 	}
 	loaded := t.NewLabel()
 	t.Sigreturn(signalFrame(t, th, b.workspaceAt, loaded))

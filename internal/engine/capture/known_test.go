@@ -54,21 +54,6 @@ func TestWaitsThatHideTheirTimeLeftEndWhenTheyAreDue(t *testing.T) {
 	known.Bug(t, "waits-end-late", func(t known.T) { require.ElementsMatch(t, ways, strings.Fields(part.Ask(""))) })
 }
 
-func TestAWaitKeepsItsRegistersThroughThawsAndSleeps(t *testing.T) {
-	t.Parallel()
-	ways := []string{"inline-poll", "inline-nanosleep", "inline-clock"}
-	part := bootReady(t, compile(t, "waits"), ways[0], ways[1], ways[2])
-	awaitRest(t, part)
-	for range 3 {
-		require.Empty(t, part.Ask(""))
-		for range 20 {
-			part.Freeze().Thaw()
-		}
-		oversleep(t, part, 25*time.Minute)
-	}
-	known.Bug(t, "poll-changes-register", func(t known.T) { require.ElementsMatch(t, ways, strings.Fields(part.Ask(""))) })
-}
-
 func TestAnOpenTemporaryFileAfterVeryManyOthersCanBeSaved(t *testing.T) {
 	t.Parallel()
 	part := bootReady(t, "/usr/bin/python3", "-uc", `

@@ -66,14 +66,9 @@ func settleSystemCall(regs *unix.PtraceRegs) {
 		return
 	}
 	regs.Rax = negated(restartIfUnhandled)
-	switch call := regs.Orig_rax; {
-	case call == unix.SYS_NANOSLEEP && regs.Rsi != 0:
-		regs.Rdi = regs.Rsi // the kernel has stored the time left there
-	case call == unix.SYS_CLOCK_NANOSLEEP && regs.R10 != 0:
-		regs.Rdx = regs.R10
-	case call == unix.SYS_FUTEX && regs.Rsi&futexOpMask == futexWait:
+	if regs.Orig_rax == unix.SYS_FUTEX && regs.Rsi&futexOpMask == futexWait {
 		regs.Rax = 0 // a futex may always wake early
-	case call == unix.SYS_RESTART_SYSCALL:
+	} else if regs.Orig_rax == unix.SYS_RESTART_SYSCALL {
 		regs.Rax = negated(uint64(unix.EINTR))
 	}
 }

@@ -193,7 +193,7 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 		return nil, err
 	}
 	s.stampClocks(earlier)
-	s.tree.Descriptors.LastGoCollections = collections
+	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.PollsSlept = collections, s.pollsSlept()
 	s.tree.Descriptors.ParentThreads, s.tree.Descriptors.PostgresTimeouts = s.parentThreads(), timeouts
 	s.tree.Descriptors.Libraries = libraries
 	storeStartTimes(s.tree.Descriptors, starts)

@@ -43,6 +43,7 @@ func (p *tracedProcess) isZombie() bool { return len(p.threads) == 0 }
 
 // tracee is a seized thread.
 type tracee struct {
+	mark       restartMark // of the call in regs
 	tid        int
 	stopped    bool
 	jobStopped bool            // by a signal such as SIGSTOP
@@ -263,7 +264,8 @@ func (s *stopper) pollStop(t *tracee) error {
 		// If this fails it is being killed, which checkStopped will find.
 		t.stopped, t.jobStopped = true, stop.StopSignal() != unix.SIGTRAP
 		_ = unix.PtraceGetRegs(t.tid, &t.regs)
-		t.inWait = s.waits.note(t.tid, &t.regs)
+		t.takeMark()
+		t.inWait = t.mark == 0 && s.waits.note(t.tid, &t.regs)
 		settleSystemCall(&t.regs)
 	default:
 		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.
@@ -329,6 +331,8 @@ func (s *stopper) letGo(t *tracee) bool {
 	}
 	if t.inWait {
 		t.regs = s.waits[t.tid]
+	} else if t.mark != 0 {
+		t.regs.Orig_rax = t.mark.number()
 	}
 	if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
 		_ = unix.PtraceDetach(t.tid)

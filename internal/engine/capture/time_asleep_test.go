@@ -69,6 +69,22 @@ func TestWaitsAndTimersEndWhenTheyAreDue(t *testing.T) {
 	}
 }
 
+func TestAWaitKeepsItsRegistersThroughThawsAndSleeps(t *testing.T) {
+	t.Parallel()
+	ways := strings.Fields("inline-poll inline-nanosleep inline-clock")
+	part := capturetest.Boot(t, "/", append([]string{compile(t, "waits")}, ways...)...)
+	require.Equal(t, "ready", part.Line())
+	awaitRest(t, part)
+	for range 3 {
+		require.Empty(t, part.Ask(""))
+		for range 20 {
+			part.Freeze().Thaw()
+		}
+		oversleep(t, part, 25*time.Minute)
+	}
+	require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
+}
+
 func TestChildrenRunTheirTimersBeforeTheirParents(t *testing.T) {
 	t.Parallel()
 	part := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,10 +26,10 @@ func timeoutOf(r unix.PtraceRegs) timeout {
 	case unix.SYS_PPOLL:
 		return timeout{r.Rdx, time.Nanosecond, true, 0}
 	case unix.SYS_NANOSLEEP:
-		return timeout{r.Rdi, time.Nanosecond, r.Rdi == r.Rsi, 0}
+		return timeout{cmp.Or(r.Rsi, r.Rdi), time.Nanosecond, r.Rsi != 0, 0}
 	case unix.SYS_CLOCK_NANOSLEEP:
 		if clock := int32(r.Rdi); r.Rsi&unix.TIMER_ABSTIME == 0 && clock >= 0 && clock != unix.CLOCK_PROCESS_CPUTIME_ID {
-			return timeout{r.Rdx, time.Nanosecond, r.Rdx == r.R10, 0}
+			return timeout{cmp.Or(r.R10, r.Rdx), time.Nanosecond, r.R10 != 0, 0}
 		}
 	case unix.SYS_RT_SIGTIMEDWAIT:
 		return timeout{r.Rdx, time.Nanosecond, false, unix.EAGAIN}
@@ -43,9 +44,6 @@ func timeoutOf(r unix.PtraceRegs) timeout {
 // shortenWait takes the time slept off the timeout of the call that the thread is about to repeat.
 // A wait for descriptors is repeated even with no time left, so that it sees an answer that has come.
 func (t *tracee) shortenWait(slept time.Duration) {
-	if millis := int64(int32(t.regs.Rdx)); enteringCall(t.regs).Orig_rax == unix.SYS_POLL && millis > 0 {
-		t.regs.Rdx = uint64(max(millis-slept.Milliseconds(), 0))
-	}
 	limit, words := timeoutOf(t.regs), [2]int64{}
 	if limit.address == 0 || copyMemory(unix.ProcessVMReadv, t.tid, limit.address, bytesOf(&words)) != nil {
 		return

@@ -35,11 +35,12 @@ type State struct {
 	Label               string         `cbor:"22,keyasint,omitempty"` // the caller's too: see capture.SaveOptions
 	TempAccessedNanos   map[int]int64  `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
 
-	TempInodes       []uint64          `cbor:"50,keyasint,omitempty"` // by entry
-	LastInodes       map[string]uint64 `cbor:"51,keyasint,omitempty"` // by temporary folder: no other file may get a number up to this
-	ParentThreads    map[int]int       `cbor:"53,keyasint,omitempty"` // the caller's too: by pid, where it matters and is no leader
-	PostgresTimeouts map[int][2]uint64 `cbor:"54,keyasint,omitempty"` // the caller's too: by pid
-	Libraries        map[int][]Library `cbor:"55,keyasint,omitempty"` // the caller's too: by pid
+	TempInodes       []uint64              `cbor:"50,keyasint,omitempty"` // by entry
+	LastInodes       map[string]uint64     `cbor:"51,keyasint,omitempty"` // by temporary folder: no other file may get a number up to this
+	PollsSlept       map[int]time.Duration `cbor:"52,keyasint,omitempty"` // the caller's too: by thread
+	ParentThreads    map[int]int           `cbor:"53,keyasint,omitempty"` // the caller's too: by pid, where it matters and is no leader
+	PostgresTimeouts map[int][2]uint64     `cbor:"54,keyasint,omitempty"` // the caller's too: by pid
+	Libraries        map[int][]Library     `cbor:"55,keyasint,omitempty"` // the caller's too: by pid
 }
 
 // Library says where a dynamic loader has noted the numbers of a file.

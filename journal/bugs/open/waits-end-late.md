@@ -6,6 +6,6 @@ Status: open. Rank B.
 
 **Cause.** Linux does not tell how long they have left. `poll` waits again for the time that it had waited awake, and the other two start over.
 
-**Attempts.** [Two ways to read the time left](../fixed/interrupted-calls.md) failed. The [mark that was tried for `poll`](poll-changes-register.md) could count `usleep`'s sleeps too, which was not attempted.
+**Attempts.** [Two ways to read the time left](../fixed/interrupted-calls.md) failed. The [mark that `poll` now carries](../fixed/poll-changes-register.md) could count `usleep`'s sleeps too, which was not attempted.
 
 **Test.** `TestWaitsThatHideTheirTimeLeftEndWhenTheyAreDue`, which is expected to fail.
