@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,8 +47,12 @@ func TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog(t *testing.T) {
 		CREATE FUNCTION f() RETURNS int RETURN 1; CREATE FUNCTION g() RETURNS int RETURN 3`)
 	assert.NoError(t, dumpBeside(`CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2;
 		ALTER TYPE state ADD VALUE 'void'; CREATE TABLE later (); CREATE INDEX ON live.t (n); REINDEX TABLE jobs`), "no row depends on these")
+	const grant = "GRANT USAGE ON SCHEMA live TO public; COMMIT; REVOKE USAGE ON SCHEMA live FROM public; COMMIT;"
+	assert.NoError(t, dumpBeside(strings.Repeat(grant, 100)), "nor on these")
 	for _, migration := range []string{
 		swap,
+		grant + swap + grant + swap + grant,
+		grant + "ALTER SCHEMA live RENAME TO x; CREATE SCHEMA live; COMMIT; DROP SCHEMA live; ALTER SCHEMA x RENAME TO live;" + grant,
 		"ALTER SEQUENCE ticket RESTART",
 		"ALTER TYPE state RENAME VALUE 'paid' TO 'x'; ALTER TYPE state RENAME VALUE 'due' TO 'paid'; ALTER TYPE state RENAME VALUE 'x' TO 'due'",
 		"ALTER TYPE pair DROP ATTRIBUTE l, ADD ATTRIBUTE l int",

@@ -91,7 +91,7 @@ func backupBeginsAgainAfterAMigrationAmidItsRows(t *testing.T, c *harness.Cluste
 	require.Equal(t, "begun", session.ask("BEGIN; REINDEX TABLE z; SELECT 'begun';"))
 	backup := converse(t, c, "backup", name, folder)
 	c.Eventually("the dump waits amid its rows", func() bool { return c.SQL(name, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted") == "t" })
-	_, err := session.end("GRANT USAGE ON SCHEMA public TO public; INSERT INTO z VALUES ('later'); COMMIT;")
+	_, err := session.end("ALTER SCHEMA public RENAME TO x; ALTER SCHEMA x RENAME TO public; INSERT INTO z VALUES ('later'); COMMIT;")
 	require.NoError(t, err)
 	output, err := backup.end("")
 	require.NoError(t, err, output)

@@ -31,7 +31,7 @@ func (l *Loader) refuseDoubtful(ctx context.Context, statement string) error {
 		if slices.ContainsFunc(wide, func(other []string) bool { return other[0] == row[0] && other[1] != row[1] }) {
 			return fmt.Errorf("the dump does not say whether %s compares with an = from beyond the app's search path. "+
 				"If it does, as is usual with citext, run `ALTER DATABASE %s SET search_path = %s` and restore again. "+
-				`If not, restore a folder with the dump as database.dump, and {"%s": "public"} as search-paths.json`, row[0], l.database, path, usualPath)
+				"If not, restore the backup's whole folder, or write the comparison with a plain =, as in JOIN ... ON", row[0], l.database, path)
 		}
 	}
 	return err

@@ -37,10 +37,16 @@ GENERATORS="WITH generated AS (SELECT oid FROM pg_attrdef JOIN pg_attribute ON (
 	UNION SELECT attrelid, a.xmin::text FROM pg_attribute a JOIN pg_class ON oid = attrelid WHERE attgenerated = 's' AND relpersistence <> 't'
 	UNION SELECT mapcfg, xmin::text FROM pg_ts_config_map WHERE mapcfg >= 16384 UNION SELECT oid, xmin::text FROM pg_ts_dict WHERE oid >= 16384 ORDER BY 1, 2"
 
+schemas_kept_names() {
+	ask --command "$BEGIN READ WRITE; SET TRANSACTION SNAPSHOT '$snapshot'; SET lock_timeout = '2s'; SELECT tidewell_check_schemas()" &>/dev/null
+}
+
 # Prints the snapshot's lines of CATALOG_VERSIONS that begin with the pattern, and have changed since. What is newer than the snapshot alters no dump.
 changed_since_snapshot() {
+	local of_schema='/^2615|/'
 	ask --command "SET jit = off; $CATALOG_VERSIONS" | cut -d'|' -f2- | sort >now &&
-		sed -n "s/^$1|//p" versions | sort | comm -23 - now
+		sed -n "s/^$1|//p" versions | sort | comm -23 - now >changes || return
+	if [ -n "$(sed -n "${of_schema}p" changes)" ] && schemas_kept_names; then sed "${of_schema}d" changes; else cat changes; fi
 }
 
 # pg_dump's snapshot covers the rows that it selects. But names are looked up, and definitions and values printed, by the

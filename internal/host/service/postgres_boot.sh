@@ -36,6 +36,15 @@ single() { postgres --single -c exit_on_error=on -c log_checkpoints=off -c defau
 backup_role="DO 'BEGIN IF to_regrole(''backup'') IS NULL THEN CREATE ROLE backup LOGIN BYPASSRLS IN ROLE app, pg_read_all_data; END IF; END'"
 backup_login='host app backup 127.0.0.0/8 trust'
 
+# Under an old snapshot this function fails if a schema has since been renamed, even there and back, but not after a grant:
+# only the name is a key. No role may lock those rows itself, since it could then change them.
+add_schema_check() {
+	single "$@" -j app <<-'SQL' && touch "$1/has_schema_check"
+		CREATE OR REPLACE FUNCTION pg_catalog.tidewell_check_schemas() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+		AS $$ SELECT FROM pg_namespace WHERE nspname !~ '^pg_(temp|toast)' FOR KEY SHARE $$
+	SQL
+}
+
 make_cluster() {
 	initdb --pgdata=new --no-sync --username=postgres --auth=reject \
 		--encoding=UTF8 --locale=C.UTF-8 --wal-segsize=4 >/dev/null
@@ -74,6 +83,7 @@ make_cluster() {
 		ALTER EXTENSION amcheck ADD FUNCTION tidewell_grant_extension;
 		ALTER EXTENSION amcheck ADD EVENT TRIGGER tidewell_grant_extension;
 	SQL
+	add_schema_check new -F
 }
 
 # The copy gets a system identifier of its own, the first field of pg_control. Then
@@ -114,5 +124,9 @@ fi
 if [ -e "$CLUSTER/limit_app_role" ]; then
 	rm "$CLUSTER/limit_app_role"
 	echo "ALTER ROLE app CONNECTION LIMIT 97" | single "$CLUSTER" template1
+fi
+# An older cluster can do without it until a boot that has no recovery to do.
+if [ ! -e "$CLUSTER/has_schema_check" ] && LC_ALL=C pg_controldata "$CLUSTER" | grep -q 'state: *shut down$'; then
+	add_schema_check "$CLUSTER" || true
 fi
 exec postgres -D "/data/$CLUSTER" "$@"

@@ -12,6 +12,6 @@ Status: partly fixed. Rank B.
 
 **Left.** The reverse: a definition that compared as `text`, because it was made under another path than the app's, comes back as `citext`. The dump cannot tell, and refusing this too would refuse every dump that joins on `citext` in the usual way.
 
-**Cost.** A dump whose view did compare as `text` needs a `search-paths.json`. With an `=` beyond the path, each such definition is made three times.
+**Cost.** A dump whose view did compare as `text` needs its `search-paths.json`, or an edit. With an `=` beyond the path, each such definition is made three times.
 
 **Test.** `TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore` in `internal/host`, whose last assertion is expected to fail.
