@@ -217,7 +217,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [crowded-node-fails-backups](bugs/open/crowded-node-fails-backups.md) | C | Every backup on a node fails while its disk is within about 300 MiB of making some app's volume full. | partly fixed |
 | [full-link-cuts-downloads](bugs/open/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
-| [grant-fails-backup](bugs/open/grant-fails-backup.md) | C | A backup fails if `GRANT` or `REVOKE` is run on a schema during each of its three dumps. | partly fixed |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [h2-tail-is-cut](bugs/open/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
@@ -619,6 +618,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [full-disk-ends-redis](bugs/fixed/full-disk-ends-redis.md) | C | A durable Redis exits at each write while there is no room for its file. | closed |
+| [grant-fails-backup](bugs/fixed/grant-fails-backup.md) | C | A backup failed if `GRANT` or `REVOKE` was run on a schema during each of its three dumps. | fixed |
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |

@@ -25,6 +25,6 @@ Sequences have no snapshot, in any dump: each is saved at the snapshot's value o
 A tester then failed a backup with one `REINDEX`: an index's row type is 0, and so is the element type of every plain column. Indexes now count only by the rule for names.
 A sequence that is restarted during the dump still fails it, since it would be saved behind its rows.
 
-**Cost.** Three reads of the catalog in place of two, and larger ones. A dump is also [spoiled by a grant on a schema](../open/grant-fails-backup.md), which would have done no harm.
+**Cost.** Three reads of the catalog in place of two, and larger ones. A dump is also [spoiled by a grant on a schema](../fixed/grant-fails-backup.md), which would have done no harm.
 
 **Tests.** `TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog` and `TestADumpBeginsAgainIfItsDefinitionsWereReadUnderAnotherCatalog` in `internal/host`.
