@@ -14,6 +14,9 @@ import (
 
 const locateCall = "stack.locate"
 
+// maxArrivals is as many requests as a node holds.
+const maxArrivals = 10000
+
 // Ask says which stack is wanted, and for what.
 type Ask struct {
 	ID app.ID `cbor:"1,keyasint"`
@@ -36,9 +39,11 @@ type Ask struct {
 	Domain string `cbor:"60,keyasint,omitempty"`
 	// HandedOver says that a replica has turned it away because the stack is leaving that node.
 	HandedOver bool `cbor:"61,keyasint,omitempty"`
-	// Searched is how long replicas have looked for a home since Waited was set. An earlier try may have begun
+	// Searched is how long the entry and replicas have looked for a home, apart from Waited. An earlier try may have begun
 	// the wake. Unlike Waited, it does not count against the home.
 	Searched time.Duration `cbor:"70,keyasint,omitempty"`
+	// Request, if set, is the same in all asks for one request: its herald, hedges and repeats.
+	Request uint64 `cbor:"71,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 
@@ -55,6 +60,21 @@ func (a Ask) timed() Ask {
 }
 
 func (a Ask) arrival() time.Time { return time.Now().Add(-a.Waited) }
+
+// firstArrival returns since when the request is known to wait. Its ask may have been so long on its way that
+// the wake is over, which another of its asks began.
+func (m *Manager) firstArrival(ask Ask) time.Time {
+	at := ask.arrival().Add(-ask.Searched)
+	if ask.Request == 0 {
+		return at
+	}
+	if first, known := m.arrivals.Peek(ask.Request); known && first.Before(at) {
+		return first
+	} else if !m.runs(ask) {
+		m.arrivals.Add(ask.Request, at)
+	}
+	return at
+}
 
 // Answer says where a stack is.
 type Answer struct {

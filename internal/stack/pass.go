@@ -55,7 +55,7 @@ func (m *Manager) Admit(ctx context.Context, ask Ask) (*Pass, error) {
 // admit returns a pass, or else enter's reply.
 // Unless something is to be sent to the part, it is only woken.
 func (m *Manager) admit(ctx context.Context, ask Ask, epoch uint64, toSend bool) (*Pass, reply, error) {
-	asked := ask.arrival().Add(-ask.Searched)
+	asked := m.firstArrival(ask)
 	for {
 		s, got, err := m.enter(ctx, ask, epoch)
 		if s == nil {

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
@@ -86,6 +88,7 @@ type Manager struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	silences   *peer.Silences
+	arrivals   *lru.Cache[uint64, time.Time] // of the requests that met a wake
 	withdrawn  withdrawals
 	lastID     atomic.Uint64 // of visits and orders
 	closing    atomic.Bool
@@ -103,6 +106,7 @@ type Manager struct {
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
+	m.arrivals, _ = lru.New[uint64, time.Time](maxArrivals) // it fails only for a size below one
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -35,6 +36,8 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer x.finish()
+	x.ask = stack.RequestAsk(x.r)
+	x.ask.Request = rand.Uint64()
 	defer x.watchClient()()
 	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()
@@ -102,8 +105,7 @@ func (p *Proxy) deliverTo(hold context.Context, x *exchange, target route.Target
 	if last := &socketOf(x.r).idleness.app; last.Load() != x.name {
 		last.Store(x.name)
 	}
-	x.ask = stack.RequestAsk(x.r)
-	x.ask.Domain = target.Hinted
+	x.ask.ID, x.ask.Domain = "", target.Hinted
 	if ask := x.ask; target.Door != 0 && target.Door != p.opts.Peers.Self() { // while the name is looked up
 		ask.ID = target.ID
 		go func() { _ = route.Herald(hold, p.opts.Peers, target.Door, ask) }()
@@ -171,13 +173,15 @@ func (p *Proxy) locate(hold context.Context, x *exchange) error {
 		return err
 	}
 	lookedUp := time.Since(x.began)
+	ask := x.ask
+	ask.Searched = lookedUp
 	if guess.Node != p.opts.Peers.Self() {
 		go p.warm(hold, guess.Node)
 	}
 	defer p.watchHandOver(hold, x, guess)()
 	waiting, stop := p.cutShort(hold, x)
 	defer stop()
-	home, answer, err := p.opts.Router.Locate(waiting, guess, x.ask)
+	home, answer, err := p.opts.Router.Locate(waiting, guess, ask)
 	if errors.Is(err, context.Canceled) && x.r.Context().Err() == nil {
 		return fmt.Errorf("wait for %s: %w", x.name, context.DeadlineExceeded)
 	} else if err != nil {

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,4 +34,21 @@ func TestAWakeIsReportedAfterATryThatSeemedToFail(t *testing.T) {
 	}
 	require.Equal(t, "image", reported(false), "with no cut")
 	require.Equal(t, "image", reported(true))
+}
+
+func TestAWakeThatItsHeraldBeganIsReportedToARequestThatComesLate(t *testing.T) {
+	var origins []string
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		_, via := l.standbyAndThird()
+		entry := l.Node(via).Process()
+		for _, request := range []uint64{7, 7, 8} { // the herald, its request, and a stranger
+			answer, err := managerOf(entry).Locate(entry.Ctx, stack.Ask{ID: stackID, Wake: app.Cache, Request: request})
+			if err != nil {
+				l.Failf("locate: %v", err)
+			}
+			origins = append(origins, answer.Wake)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	require.Equal(t, []string{"image", "image", ""}, origins)
 }
