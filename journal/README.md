@@ -199,7 +199,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address past its 32nd, one that a NAT maps to it, or one that it gained in the last 15 s. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
 | [waits-end-late](bugs/open/waits-end-late.md) | B | `poll`, `usleep` and `sigtimedwait` can end late after a sleep that was shorter than their timeout. | open |
-| [wake-header-missing](bugs/open/wake-header-missing.md) | B | A response that waited for a wake can lack its `Tidewell-Wake` header | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
@@ -490,6 +489,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
+| [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
 | [yarn-keeps-old-archive](bugs/fixed/yarn-keeps-old-archive.md) | B | With Yarn 1, a redeploy ran the old code of a local archive that had changed. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |

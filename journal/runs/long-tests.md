@@ -28,7 +28,7 @@ The rolling upgrade from `193cba1` is in `make test`.
 | `pool_keeps_growing.py` | It said that its bug had gone. Its app had lost the silent route when the script was deleted and restored | Mended. It shows the bug, and its control does not |
 | `TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors` | A freeze took over 2 s | Passed after `e6330a71`, which lets such tests wait |
 | `TestEveryHeapIsSweptRight` | One 503 after 4.6 s | Passed, unchanged |
-| `TestRealAppsSleepOnTheirOwnTimers` | [No `Tidewell-Wake` header](../bugs/open/wake-header-missing.md) | Passed, unchanged |
+| `TestRealAppsSleepOnTheirOwnTimers` | [No `Tidewell-Wake` header](../bugs/fixed/wake-header-missing.md) | Passed, unchanged |
 | `TestAStormAfterAPackageUpdateIsWarm` | A deploy lost touch with its node | **Failed again**, on the same missing header. Its second half has not run |
 | `TestLongSleeps` | Twice, all 12 programs: a slow freeze, or a refused first wake | Passed with the nodes' folders in memory |
 | `TestVisitsRaceManySleeps` | 13 of 24: nine 503s, three failed deploys, and one boot, on a node that lacked the images, seconds after a stall. Why it lacked them is not known | All 24 passed at `741e1a52`, at a load of 25 to 65 |
