@@ -25,7 +25,7 @@ import (
 
 type bug struct {
 	script  string // in this folder
-	journal string // in journal/bugs/open
+	journal string // from journal/bugs/open
 	kind    kind
 }
 
@@ -37,6 +37,7 @@ const (
 	racy               // as quick, but must show only under the long tag
 	timed              // shows unless the machine is too quick or too small for it, and runs under the long tag
 	unseen             // has never shown its bug, so it must find the product right; runs under the long tag
+	fixed              // must find the product right; runs under the long tag
 )
 
 const (
@@ -85,6 +86,7 @@ var (
 	errGone      = errors.New("the bug has gone: remove the script and its known issue")
 	errNotHere   = errors.New("the bug did not show this time")
 	errShown     = errors.New("the bug has shown at last: put this output in its entry")
+	errBack      = errors.New("the bug is back")
 	errNoVerdict = errors.New("the script could not tell")
 )
 
@@ -96,9 +98,11 @@ func (b bug) judge(status int, output string) (report string, err error) {
 	switch {
 	case showed && b.kind == unseen:
 		return "", errShown
+	case showed && b.kind == fixed:
+		return "", errBack
 	case showed:
 		return "failed as expected. " + verdict, nil
-	case isRight && b.kind == unseen:
+	case isRight && (b.kind == unseen || b.kind == fixed):
 		return verdict, nil
 	case isRight && (b.kind == timed || b.kind == racy):
 		return verdict, errNotHere
@@ -124,6 +128,8 @@ func TestEachScriptPassesWithOnlyOneVerdict(t *testing.T) {
 		{racy, 0, "right: kept the row\n", errNotHere},
 		{unseen, 0, "right: kept the row\n", nil},
 		{unseen, 1, "BUG: lost a row\n", errShown},
+		{fixed, 0, "right: kept the row\n", nil},
+		{fixed, 1, "BUG: lost a row\n", errBack},
 		{unseen, 0, "", errNoVerdict},
 		{timed, 2, "cannot tell: no cluster\n", errNoVerdict},
 		{slow, 1, "ModuleNotFoundError: No module named 'h2'\n", errNoVerdict},

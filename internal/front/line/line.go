@@ -54,6 +54,7 @@ type Ticket struct {
 	verdict chan error // nil unless it was held
 
 	ended, overtaken, pastLimit bool
+	excused                     bool // its time is no sign of a queue
 }
 
 // Join returns a ticket at once. Call Wait if it IsHeld.
@@ -93,12 +94,24 @@ func (t *Ticket) Wait(ctx context.Context) error {
 	}
 }
 
+// HeldUp says, before the ticket's end, how long the app has meanwhile waited for the platform, as for its pages or its disk.
+func (t *Ticket) HeldUp(waited time.Duration) {
+	if t != nil {
+		took := t.line.now().Sub(t.since)
+		t.excused = took >= quickAnswers[0] && waited >= took/4
+	}
+}
+
 // Answered says that the app's response has begun.
 func (t *Ticket) Answered() {
 	t.end(func(l *Line, now time.Time) {
 		took := now.Sub(t.since)
 		l.inside.Remove(t.place)
 		l.answers[0]++
+		if t.excused && l.limit == nil {
+			clear(l.onsets[:])
+			return
+		}
 		if !t.overtaken {
 			l.record.note(now, took)
 		}
@@ -152,7 +165,7 @@ func (l *Line) setLimit(now time.Time, perSecond float64) {
 func (t *Ticket) ShutOut() {
 	t.end(func(l *Line, now time.Time) {
 		l.inside.Remove(t.place)
-		if perSecond := l.record.perSecond(now); perSecond > 0 && now.Sub(t.since) > tolerableWait && (l.limit == nil || t.since.After(l.limit.setAt) && !t.pastLimit) {
+		if perSecond := l.record.perSecond(now); perSecond > 0 && !t.excused && now.Sub(t.since) > tolerableWait && (l.limit == nil || t.since.After(l.limit.setAt) && !t.pastLimit) {
 			l.setLimit(now, perSecond)
 		}
 	})
@@ -166,7 +179,9 @@ func (t *Ticket) Abandoned() {
 			l.limit.abandoned(now, now.Sub(t.since))
 			return
 		}
-		l.inside.Remove(t.place)
+		if l.inside.Remove(t.place); t.excused {
+			return
+		}
 		if perSecond := l.record.abandoned(now, now.Sub(t.since)); perSecond > 0 {
 			l.setLimit(now, perSecond)
 		}

@@ -65,11 +65,13 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	// A request that waited here for a wake would be lost with this node. The entry can wait in its place.
 	ask := x.ask
 	ask.IfRunning = x.canRewind()
+	turnBegan := time.Now()
 	pass, err := p.opts.Admit(hold, ask)
 	if err != nil {
 		return notSent{err}
 	}
 	defer pass.Done()
+	excuse := excuser(ticket, pass, turnBegan)
 	if err := x.party.muteness.send(); err != nil {
 		return notSent{err}
 	}
@@ -78,6 +80,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 		x.party.muteness.end(false)
 		pass.NoResponse()
 		if hold.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
+			excuse()
 			ticket.ShutOut()
 		}
 		if pass.Context().Err() != nil {
@@ -99,6 +102,7 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	bearHang := x.onceHung(ctx, pass, release)
 	resp, err := conn.Do(ctx, x.r, pass.Confirm)
 	inTouch, isWell := bearSilence(), bearHang()
+	excuse()
 	x.endTurn(ticket, err)
 	x.party.muteness.end(err == nil)
 	if err != nil {

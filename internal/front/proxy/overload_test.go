@@ -44,3 +44,41 @@ func TestAnOverloadedAppGetsOnlyTheRequestsThatAreNotRefused(t *testing.T) {
 		t.Run(way, func(t *testing.T) { inFakeTime(t, way, test) })
 	}
 }
+
+func TestAQueueBehindThePlatformsPagesOrDiskIsNoOverload(t *testing.T) {
+	t.Parallel()
+	const work = 50 * time.Millisecond
+	for name, atTheDoor := range map[string]bool{"in the app": false, "at the door": true} {
+		t.Run(name, func(t *testing.T) {
+			inFakeTime(t, "local", func(t *testing.T, start func(http.HandlerFunc) *rig) {
+				var r *rig
+				disk := make(chan struct{}, 1)
+				useDisk := func() {
+					select {
+					case disk <- struct{}{}:
+						time.Sleep(work)
+						<-disk
+					case <-time.After(4 * time.Second): // within the hold
+					}
+				}
+				r = start(func(http.ResponseWriter, *http.Request) {
+					if !atTheDoor {
+						useDisk()
+						r.heldUp.Add(int64(work))
+					}
+				})
+				if atTheDoor {
+					r.admit = func() error { useDisk(); return nil }
+				}
+				const requests = 300
+				var clients sync.WaitGroup
+				for range requests {
+					time.Sleep(15 * time.Millisecond)
+					clients.Go(func() { r.post("/", "body") })
+				}
+				clients.Wait()
+				require.EqualValues(t, requests, r.reached.Load())
+			})
+		})
+	}
+}

@@ -52,6 +52,7 @@ type Pass interface {
 	Context() context.Context
 	InTouch() context.Context
 	IsHung() bool
+	HeldUp() time.Duration
 	Responded(status int)
 	NoResponse()
 	Wake() (origin, serverTiming string, cameUp time.Time)

@@ -46,6 +46,7 @@ type rig struct {
 	status  atomic.Int64 // the last that the stack was told of
 	moving  atomic.Bool  // the stack is being handed over
 	gone    atomic.Bool  // the home turns requests away
+	heldUp  atomic.Int64 // by the platform, as a time.Duration
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
 
 	locate  func(context.Context) (stack.Answer, error)
@@ -195,6 +196,7 @@ func (r *rig) ConfirmAhead(context.Context)      { r.ahead.Add(1) }
 func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) InTouch() context.Context          { return r.epoch }
+func (r *rig) HeldUp() time.Duration             { return time.Duration(r.heldUp.Load()) }
 func (r *rig) IsHung() bool                      { return false }
 func (r *rig) Responded(status int)              { r.status.Store(int64(status)) }
 func (r *rig) NoResponse()                       { r.Responded(http.StatusBadGateway) }

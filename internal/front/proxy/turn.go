@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"time"
 
 	"tidewell/internal/front/line"
 )
@@ -24,6 +25,15 @@ func (l *lobby) awaitTurn(hold context.Context, x *exchange) (*line.Ticket, erro
 		err = ticket.Wait(hold)
 	}
 	return ticket, err
+}
+
+// excuser returns what tells the line how much of a turn was the platform's. Call excuser once the request is admitted.
+func excuser(ticket *line.Ticket, pass Pass, turnBegan time.Time) (excuse func()) {
+	if ticket == nil {
+		return func() {}
+	}
+	admission, before := time.Since(turnBegan), pass.HeldUp()
+	return func() { ticket.HeldUp(admission + max(pass.HeldUp()-before, 0)) }
 }
 
 // endTurn tells the line what came of a request that was sent. An upload's time is its client's, not the app's.

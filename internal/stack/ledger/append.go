@@ -90,6 +90,7 @@ func (t *Tenure) settle() {
 		queued := t.queued
 		stalled.Stop()
 		oldest, proposal := t.oldest()
+		t.delays.next(oldest != nil)
 		if oldest != nil {
 			decided, queued = proposal.Done(), nil
 			stalled.Reset(roundTimeout)

@@ -45,6 +45,7 @@ type Tenure struct {
 	machine *Machine
 	epoch   uint64
 	gate    gate
+	delays  delays
 	contact atomic.Pointer[contact]
 	ctx     context.Context
 	end     context.CancelCauseFunc
