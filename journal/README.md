@@ -231,7 +231,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, truncates a table without pause, or indexes a function that needs a search path which only its sessions set. | open |
 | [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. One HTTP/2 connection can make a node hold 62 MiB. | open |
-| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a temporary file after making very many wakes slowly, or boots. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
 | [url-breaks-asyncpg](bugs/open/url-breaks-asyncpg.md) | C | In an image or a folder that is not built, SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable`. | partly fixed |
@@ -672,6 +671,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
+| [stalled-disk-looks-like-overload](bugs/fixed/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stalled for seconds, its requests were refused as an overload, those that need no disk too. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
 | [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
