@@ -112,11 +112,13 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 			r.Nudge()
 		}
 	}
-	if c.Groups, err = startGroups(cfg, groupsDir, members, c.marks, room, onAdded); err != nil {
+	registry := &registry{ready: make(chan struct{})}
+	if c.Groups, err = startGroups(cfg, groupsDir, members, c.marks, room, registry, onAdded); err != nil {
 		return nil, errors.Join(err, c.marks.Close(), members.Close())
 	}
 	c.Directory = directory.New(members, c.Groups)
 	c.Directory.CatchUp(ctx)
+	registry.open(c.Directory)
 	c.seekVouchers(ctx)
 	c.Placement = placement.New(members)
 	if err := c.finishFounding(ctx); err != nil {

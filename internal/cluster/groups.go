@@ -22,7 +22,7 @@ const (
 )
 
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
-func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.Table, room *room, onAdded func()) (*group.Host, error) {
+func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.Table, room *room, registry group.Registry, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
 	reweighing := func(tell func(app.ID)) func(group.ID) {
 		return func(id group.ID) {
@@ -50,7 +50,7 @@ func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.T
 			}
 			return room.spareBytes(arrivedBytes)
 		},
-		Throttle: cfg.Throttle, Reserve: cfg.Reserve, Logger: cfg.Logger,
+		Registry: registry, Throttle: cfg.Throttle, Reserve: cfg.Reserve, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replicas: %w", err)

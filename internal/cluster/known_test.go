@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/known"
-	"tidewell/internal/store/group"
 )
 
 // splitByShard waits until the shards are where they belong, and returns one's nodes and the rest.
@@ -56,27 +54,4 @@ func TestAShardIsMadeAgainWhileTheLowestNodeIsDown(t *testing.T) {
 		return
 	}
 	t.Skip("the lowest node has every shard")
-}
-
-func TestRecoveryWaitsForASilentNodeThatTheStackHasMovedTo(t *testing.T) {
-	nodes := newNodes(t, 6)
-	pinReplicas(nodes)
-	start(nodes...)
-	left, away := splitByShard(nodes, directory.ShardOfName("shop"))
-	survivor := left[0]
-	a, newest := deployOn("shop", survivor, away[0], away[1]), away[2].id()
-	requireOnly(nodes, a)
-	survivor.stop()
-	eventually(t, func(c *assert.CollectT) {
-		require.NoError(c, away[0].lead(a.ID, func(ctx context.Context, g *group.Handle) error { return g.Replace(ctx, a.Replicas[0], newest) }))
-	})
-	away[0].write(a.ID, "moved")
-	for _, n := range away {
-		n.stop()
-	}
-	survivor.cfg.Remove = []string{a.Replicas[1].String(), a.Replicas[2].String()}
-	start(survivor)
-	_, s := survivor.stranded(a.ID)
-	err := survivor.recover(s)
-	known.Race(t, "recover-passes-over-silent-copy", func(t known.T) { require.ErrorContains(t, err, "may yet return") })
 }

@@ -29,6 +29,8 @@ type App struct {
 	MovedAt uint64 `cbor:"3,keyasint,omitempty"`
 	// Tenure says which owner of the name the stack belongs to.
 	Tenure uint64 `cbor:"4,keyasint,omitempty"`
+	// Joining lists the nodes that may have become voters since MovedAt.
+	Joining []peer.ID `cbor:"5,keyasint,omitempty"`
 }
 
 // GroupID returns the group that holds a stack's log.
@@ -92,12 +94,20 @@ func (d *Directory) Release(ctx context.Context, id app.ID) error {
 // that stay keep their order, and a new one takes the place of one that left.
 func (d *Directory) SetReplicas(ctx context.Context, id app.ID, members group.Members) error {
 	return d.editApp(ctx, id, func(a App, version uint64) error {
-		replicas := succeed(a.Replicas, members.Voters)
-		if a.MovedAt >= members.Index || slices.Equal(replicas, a.Replicas) {
+		if !a.move(members) {
 			return nil
 		}
-		return d.putApp(ctx, App{id, replicas, members.Index, a.Tenure}, version)
+		return d.putApp(ctx, a, version)
 	})
+}
+
+// move takes on voters that are newer and differ. That ends each change which was planned for the last ones.
+func (a *App) move(members group.Members) (moved bool) {
+	replicas := succeed(a.Replicas, members.Voters)
+	if moved = a.MovedAt < members.Index && !slices.Equal(replicas, a.Replicas); moved {
+		a.Replicas, a.MovedAt, a.Joining = replicas, members.Index, nil
+	}
+	return moved
 }
 
 func succeed(old, voters []peer.ID) (replicas []peer.ID) {

@@ -109,12 +109,19 @@ func (v *view) Removals() []peer.ID {
 }
 
 // Named returns the nodes, retired ones too, that have this name, or this ID as text.
-func (v *view) Named(name string) (nodes []Node) {
+func (v *view) Named(name string) []Node {
+	return v.matching(func(n Node) bool { return n.Name == name || n.ID.String() == name })
+}
+
+// Retirees returns the retired nodes that the list still has.
+func (v *view) Retirees() []Node { return v.matching(func(n Node) bool { return n.Health == Retired }) }
+
+func (v *view) matching(matches func(Node) bool) (nodes []Node) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	for id, m := range v.members {
-		if m.Name == name || id.String() == name {
-			nodes = append(nodes, m.node())
+	for _, m := range v.members {
+		if n := m.node(); matches(n) {
+			nodes = append(nodes, n)
 		}
 	}
 	return nodes

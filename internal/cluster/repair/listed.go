@@ -2,26 +2,15 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
 )
-
-// listed returns the members that the directory has for a group, and none if it does not name it.
-// A replica that was away knows only nodes that may have left since.
-func (r *Repairer) listed(ctx context.Context, id group.ID) (group.Members, error) {
-	if shard, ok := directory.ShardOf(id); ok {
-		return r.Directory.Announced(shard), nil
-	}
-	stack, _ := directory.StackOf(id)
-	named, err := r.Directory.Lookup(ctx, stack.Name())
-	if errors.Is(err, directory.ErrNotFound) || err == nil && named.ID != stack {
-		return group.Members{}, nil
-	}
-	return group.Members{Voters: named.Replicas, Index: named.MovedAt}, err
-}
 
 // checkNotReplaced refuses to recover from this node's replica if the group has moved on
 // to nodes that may yet return.
@@ -30,15 +19,16 @@ func (r *Repairer) checkNotReplaced(ctx context.Context, id group.ID) error {
 	if err != nil {
 		return err
 	}
-	listed, err := r.listed(ctx, id)
+	listed, err := r.Directory.Locate(ctx, id)
 	if err != nil {
 		return fmt.Errorf("look up its present nodes: %w", err)
 	}
-	if listed.Index <= own.Members.Index {
-		return nil
+	nodes := listed.Since(own.Members.Index)
+	if !listed.Complete {
+		nodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes, r.possibleHosts(id)))))
 	}
-	found, err := r.takeCensus(ctx, listed.Voters, id)
-	if awaited := found.awaited(listed.Voters); err == nil && len(awaited) > 0 {
+	found, err := r.takeCensus(ctx, nodes, id)
+	if awaited := found.awaited(nodes); err == nil && len(awaited) > 0 {
 		return r.errAwaited(awaited)
 	}
 	for node, replica := range found.replicas[id] { // it was silent when this node was chosen
@@ -49,11 +39,25 @@ func (r *Repairer) checkNotReplaced(ctx context.Context, id group.ID) error {
 	return err
 }
 
+// possibleHosts returns the nodes that repair can have moved a group to.
+func (r *Repairer) possibleHosts(id group.ID) []peer.ID {
+	nodes := r.Members.All()
+	if shard, ok := directory.ShardOf(id); ok {
+		nodes = r.reachOf(shard)
+	}
+	undrained := slices.DeleteFunc(r.Members.Retirees(), func(n member.Node) bool { return n.Draining })
+	return placement.IDs(append(nodes, undrained...))
+}
+
+func (r *Repairer) reachOf(shard directory.Shard) []member.Node {
+	return r.Members.From(member.Point("shard", uint64(shard)), shardReach)
+}
+
 // seekMembers has a replica that reaches no quorum compare itself with those that the directory names.
 func (r *Repairer) seekMembers(ctx context.Context, id group.ID, own group.Members) error {
-	listed, err := r.listed(ctx, id)
-	if err == nil && listed.Index > own.Index {
-		r.Groups.CompareWith(id, listed.Voters)
+	listed, err := r.Directory.Locate(ctx, id)
+	if nodes := listed.Since(own.Index); err == nil && len(nodes) > 0 {
+		r.Groups.CompareWith(id, nodes)
 	}
 	return err
 }

@@ -147,7 +147,7 @@ func (r *Repairer) dropReplaced(ctx context.Context, node peer.ID, left map[grou
 
 // isUnnamed tells a stack that was destroyed meanwhile from one whose nodes are all down.
 func (r *Repairer) isUnnamed(ctx context.Context, id group.ID) bool {
-	listed, err := r.listed(ctx, id)
+	listed, err := r.Directory.Locate(ctx, id)
 	return err == nil && len(listed.Voters) == 0
 }
 

@@ -85,6 +85,11 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 	}
 	r.Reserve.Spend()
 	partner := r.partner()
+	if partner != 0 {
+		if err := r.Directory.Expect(ctx, id, group.Members{Voters: standing.Members.Voters, Index: standing.Members.Index}, partner); err != nil {
+			return struct{}{}, fmt.Errorf("name its second node in the directory: %w", err)
+		}
+	}
 	if err := r.Groups.Salvage(id, r.Members.Removed, partner, standing.Unfit()...); err != nil {
 		return struct{}{}, err
 	}

@@ -294,6 +294,5 @@ func (s *survey) learnersFirst(members group.Members, candidates []member.Node) 
 }
 
 func (s *survey) ringOf(shard directory.Shard) []member.Node {
-	ring := s.Members.From(member.Point("shard", uint64(shard)), shardReach)
-	return slices.DeleteFunc(ring, func(n member.Node) bool { return s.Members.Lost(n.ID, s.After) })
+	return slices.DeleteFunc(s.reachOf(shard), func(n member.Node) bool { return s.Members.Lost(n.ID, s.After) })
 }

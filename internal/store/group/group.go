@@ -115,8 +115,10 @@ type Options struct {
 	// Marks must not go back in time with Dir. Without them, every start is as one after a reboot.
 	Marks *marks.Table
 	// Gone, if set, reports whether a node has been given up for good. It must not block.
-	Gone   func(peer.ID) bool
-	Logger *slog.Logger
+	Gone func(peer.ID) bool
+	// Registry, if set, hears of each new voter first.
+	Registry Registry
+	Logger   *slog.Logger
 
 	// The rest is for tests and simulations. Zero values mean the real thing.
 	FS        disk.FS

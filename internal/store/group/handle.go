@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -201,7 +202,19 @@ func (g *Handle) Enrol(ctx context.Context, learner peer.ID) error {
 // adds, and zero for fresh only removes. Call it on the leader; it can be repeated after a failure.
 // A failure may leave the learner, until a later Replace removes it.
 func (g *Handle) Replace(ctx context.Context, old, fresh peer.ID) error {
-	if _, _, err := g.await(ctx, g.request(func(c *core.Core) *core.Request { return c.Replace(old, fresh) })); err != nil {
+	members := g.Members()
+	if registry := g.slot.host.opts.Registry; registry != nil && fresh != 0 && !slices.Contains(members.Voters, fresh) {
+		if err := registry.Expect(ctx, g.slot.id, members, fresh); err != nil {
+			return fmt.Errorf("register a new member of group %s: %w", g.slot.id, err)
+		}
+	}
+	replace := func(c *core.Core) *core.Request {
+		if !slices.Equal(c.Status().Members.Voters, members.Voters) {
+			return core.Failed(errors.New("its voters have changed meanwhile"))
+		}
+		return c.Replace(old, fresh)
+	}
+	if _, _, err := g.await(ctx, g.request(replace)); err != nil {
 		return fmt.Errorf("change members of group %s: %w", g.slot.id, err)
 	}
 	return nil

@@ -18,6 +18,9 @@ import (
 // other replica that is left takes the salvaged one for newer than its own.
 const salvageLeap = 2 * core.MaxDiffEntries
 
+// SalvagedBetween reports whether a group was salvaged, or made again, between two indexes of its log.
+func SalvagedBetween(earlier, later uint64) bool { return earlier/salvageLeap < later/salvageLeap }
+
 // ErrNotStranded refuses to salvage a group whose quorum may still return.
 var ErrNotStranded = errors.New("its voters that are not gone for good are a quorum")
 
