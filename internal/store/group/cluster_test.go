@@ -29,6 +29,7 @@ const testGroup group.ID = "app-test.1"
 type cluster struct {
 	t        *testing.T
 	tuning   core.Tuning
+	registry registry
 	messages atomic.Int64
 	delay    atomic.Int64 // of each message, in nanoseconds
 
@@ -99,7 +100,7 @@ func (n *node) start() {
 		return nil
 	})
 	host, err := group.NewHost(group.Options{
-		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning, Marks: n.marks,
+		Dir: "/groups", Self: n.id, Transport: n, FS: fsys, Tuning: n.cluster.tuning, Marks: n.marks, Registry: &n.cluster.registry,
 		Gone:   func(id peer.ID) bool { return n.cluster.nodes[id] != nil && n.cluster.nodes[id].gone.Load() },
 		Logger: slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("node", uint64(n.id)),
 		Open: func(_ group.ID, dir string) (group.Machine, error) {

@@ -116,7 +116,7 @@ type Options struct {
 	Marks *marks.Table
 	// Gone, if set, reports whether a node has been given up for good. It must not block.
 	Gone func(peer.ID) bool
-	// Registry, if set, hears of each new voter first.
+	// Registry, if set, hears of each new voter first, and is asked by a replica that may be old.
 	Registry Registry
 	Logger   *slog.Logger
 

@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"slices"
 
 	"tidewell/internal/cluster/peer"
 )
@@ -11,4 +12,54 @@ import (
 type Registry interface {
 	// Expect returns once it is stored that fresh may join these members.
 	Expect(ctx context.Context, id ID, members Members, fresh peer.ID) error
+	// Since returns the nodes that may know of later members than those of an index.
+	Since(ctx context.Context, id ID, index uint64) ([]peer.ID, error)
+}
+
+// A quorum of other voters that have logs knows of any change of members. With fewer, a replica in doubt
+// may have made one with a node that is gone, and forgotten it. So it also hears those that the registry names.
+
+// inquiry is what a replica in doubt has had from the registry.
+type inquiry struct {
+	running, answered bool
+	named             []peer.ID
+}
+
+// The methods below need s.mu, and a doubt.
+
+func (s *slot) needsRegistry() bool {
+	d := s.doubt
+	return s.host.opts.Registry != nil && !d.inquiry.answered && !d.members.Quorum(d.heard.holds)
+}
+
+// inquire asks the registry, once the voters have answered. After a failure the next check does.
+func (s *slot) inquire() {
+	h, d := s.host, s.doubt
+	if !s.needsRegistry() || d.inquiry.running || len(s.awaited()) > 0 {
+		return
+	}
+	d.inquiry.running = true
+	index := d.members.Index
+	h.spawn(func() {
+		named, err := h.opts.Registry.Since(h.ctx, s.id, index)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if d.inquiry = (inquiry{answered: err == nil, named: named}); err == nil && s.doubt == d {
+			if s.weighDoubt(); len(s.awaited()) > 0 {
+				h.checks.add(s.id, s.awaited()...)
+				s.seekVouchers()
+			}
+		}
+	})
+}
+
+// informants returns the vouchers, and the nodes of which only the members count.
+func (s *slot) informants() []peer.ID {
+	opts, nodes := &s.host.opts, s.vouchers()
+	for _, id := range s.doubt.inquiry.named {
+		if id != opts.Self && !opts.Gone(id) && !slices.Contains(nodes, id) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
 }

@@ -44,6 +44,7 @@ type doubt struct {
 	members wal.Members  // the newest that anyone has named
 	heard   reports
 	asking  bool
+	inquiry inquiry
 }
 
 func (h *Host) putMark(key string, value marks.Value) {
@@ -90,7 +91,7 @@ func (s *slot) awaited() []peer.ID {
 	if d == nil || d.members.Quorum(d.heard.holds) {
 		return nil
 	}
-	return slices.DeleteFunc(s.vouchers(), d.heard.answered)
+	return slices.DeleteFunc(s.informants(), d.heard.answered)
 }
 
 func (s *slot) vouchers() []peer.ID {
@@ -114,7 +115,7 @@ func (s *slot) mayHaveForgotten() (most core.Doubt) {
 	if s.doubt == nil {
 		return most
 	}
-	most.Unbounded = len(s.awaited()) > 0 || s.forgot()
+	most.Unbounded = len(s.awaited()) > 0 || s.forgot() || s.needsRegistry()
 	for _, id := range s.vouchers() {
 		status := s.doubt.heard[id]
 		if most.Term = max(most.Term, status.Term); most.Last.Before(status.Last) {
@@ -126,6 +127,7 @@ func (s *slot) mayHaveForgotten() (most core.Doubt) {
 
 // weighDoubt ends the doubt if it can, and tells the core.
 func (s *slot) weighDoubt() {
+	s.inquire()
 	// With an entry of the latest term it can back nobody else in that term, so a forgotten vote no longer matters.
 	most, own := s.mayHaveForgotten(), s.doubt.own
 	if !most.Unbounded && !own.last.Before(most.Last) && own.last.Term >= most.Term {
@@ -164,7 +166,7 @@ func (s *slot) seekVouchers() {
 		return
 	}
 	own.Awaits = s.awaited()
-	question, nodes, members := wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}, s.vouchers(), d.members
+	question, nodes, members := wire.Message{Kind: wire.Ask, Group: string(s.id), Status: &own}, s.informants(), d.members
 	enough := func(got reports) bool { return members.Quorum(got.holds) || got.newestMembers().Index > members.Index }
 	h.spawn(func() {
 		h.surveys.begin(question, nodes, answerTimeout, enough, func(got reports) {
