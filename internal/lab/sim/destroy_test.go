@@ -10,7 +10,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/known"
 	"tidewell/internal/stack/verb"
 )
 
@@ -40,7 +39,5 @@ func TestADestroyWithoutItsRecordDeletesNothingLater(t *testing.T) {
 		_, later = managerOf(other).Confirmed(other.Ctx, stackID)
 	})
 	require.Error(t, destroyed)
-	known.Bug(t, "destroy-on-full-disks-not-fenced", func(t known.T) {
-		assert.False(t, marked == nil && later != nil, "the app confirmed a mark, and was then deleted")
-	})
+	assert.False(t, marked == nil && later != nil, "the app confirmed a mark, and was then deleted")
 }

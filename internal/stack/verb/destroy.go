@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 )
 
 // Deleting one replica deletes them all in the end, whatever the others have done meanwhile.
@@ -35,10 +36,20 @@ func Destroy(ctx context.Context, m *stack.Manager, id app.ID) error {
 		return err
 	case errors.Is(err, ledger.ErrFenced):
 		return &stack.Elsewhere{}
-	case !m.StandsStill(ctx, id, before.Revision):
-		return stack.Unavailable(err)
+	default:
+		return destroyUnsealed(ctx, m, id, before.Revision, err)
 	}
-	return deleteReplicas(ctx, m, id)
+	return deleteSealed(ctx, m, id)
+}
+
+// destroyUnsealed is how full disks are emptied. It comes to nothing if the stack commits anything more.
+func destroyUnsealed(ctx context.Context, m *stack.Manager, id app.ID, revision uint64, sealing error) error {
+	bound, err := m.Groups.Furthest(ctx, directory.GroupID(id))
+	if err != nil || !m.StandsStill(ctx, id, revision) {
+		return stack.Unavailable(sealing)
+	}
+	const outcome = "the app may or may not be destroyed, and if it answers again it is not; else repeat `tidewell destroy`"
+	return deleteReplicas(ctx, m, id, outcome, func(ctx context.Context, g group.ID) error { return m.Groups.DestroyUpTo(ctx, g, bound) })
 }
 
 // DestroyIfNeverDeployed destroys a stack whose first deploy failed, unless another
@@ -58,17 +69,22 @@ func DestroyIfNeverDeployed(ctx context.Context, m *stack.Manager, id app.ID) (b
 		return false, nil
 	}
 	if err = v.SealForGood(ctx); err == nil {
-		err = deleteReplicas(ctx, m, id)
+		err = deleteSealed(ctx, m, id)
 	}
 	return err == nil, err
 }
 
-func deleteReplicas(ctx context.Context, m *stack.Manager, id app.ID) error {
+func deleteSealed(ctx context.Context, m *stack.Manager, id app.ID) error {
+	const outcome = "the app is destroyed, and its other replicas follow when they answer; `tidewell destroy --lost` then frees its name"
+	return deleteReplicas(ctx, m, id, outcome, m.Groups.Destroy)
+}
+
+func deleteReplicas(ctx context.Context, m *stack.Manager, id app.ID, ifFailed string, destroy func(context.Context, group.ID) error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deleteTimeout)
 	defer cancel()
 	m.Kill(id)
-	if err := m.Groups.Destroy(ctx, directory.GroupID(id)); err != nil {
-		return stack.Unavailable(fmt.Errorf("the app is destroyed, and its other replicas follow when they answer; `tidewell destroy --lost` then frees its name: %w", err))
+	if err := destroy(ctx, directory.GroupID(id)); err != nil {
+		return stack.Unavailable(fmt.Errorf("%s: %w", ifFailed, err))
 	}
 	return m.Forget(id)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"tidewell/internal/damage"
 	"tidewell/internal/store/group/disk"
@@ -35,11 +36,17 @@ func (h *Host) IsDestroyed(id ID) bool {
 	return s.destroyed
 }
 
-// readEnding returns nil for a marker that is empty or damaged.
+// readEnding returns only the bound, if any, of a marker that is empty or damaged.
 func (h *Host) readEnding(name string) (*wire.Status, error) {
 	var ending *wire.Status
 	if err := h.readMarker(filepath.Join(h.opts.Dir, name), destroyedFormat, &ending); damage.Unsure(err) {
 		return nil, err
+	}
+	var day int64
+	var bound wal.Position
+	_, stamp, _ := strings.Cut(name, destroyedSuffix)
+	if _, err := fmt.Sscanf(stamp, ".%d"+boundLayout, &day, &bound.Term, &bound.Index); err == nil && ending == nil {
+		ending = &wire.Status{Bound: &bound}
 	}
 	return ending, nil
 }
@@ -51,8 +58,15 @@ func (s *slot) destroy(ending *wire.Status) error {
 	_ = s.readStatus() // for the members; the group goes even if they cannot be read
 	s.mu.Lock()
 	status, _ := s.status()
-	done := s.destroyed
+	done, defies := s.destroyed, s.defies(ending)
+	if !defies {
+		s.stop(ErrUnknown) // before it takes another entry
+	}
 	s.mu.Unlock()
+	if defies {
+		s.host.checks.add(s.id) // a quorum may have obeyed
+		return nil
+	}
 	if !done {
 		err := s.outlive(ending)
 		if err == nil {
@@ -63,7 +77,6 @@ func (s *slot) destroy(ending *wire.Status) error {
 		}
 		s.mu.Lock()
 		s.destroyed, s.ending = true, ending
-		s.stop(ErrUnknown)
 		s.stored = &wire.Status{Members: status.Members}
 		s.mu.Unlock()
 		s.host.checks.add(s.id, status.Members.All()...)
@@ -89,6 +102,9 @@ func (s *slot) outlive(ending *wire.Status) error {
 // markDestroyed puts the day in the name, and can do without the ending, since a full disk takes only an empty file.
 func (s *slot) markDestroyed(ending *wire.Status) error {
 	path := s.path(fmt.Sprint(destroyedSuffix, ".", s.host.today()))
+	if ending != nil && ending.Bound != nil {
+		path += fmt.Sprintf(boundLayout, ending.Bound.Term, ending.Bound.Index)
+	}
 	if marker, err := destroyedFormat.Encode(ending); err == nil && disk.WriteFile(s.host.opts.FS, path, marker) == nil {
 		return nil
 	}

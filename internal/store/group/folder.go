@@ -85,6 +85,7 @@ func (h *Host) scan() error {
 			continue
 		}
 		suffix, day, _ := strings.Cut(name[len(id):], ".")
+		day, _, _ = strings.Cut(day, ".") // see boundLayout
 		if since, err := strconv.ParseInt(day, 10, 64); err == nil && h.today()-since > destroyedDays && !slices.Contains(names, id) {
 			if fsys.RemoveAll(filepath.Join(dir, name)) == nil {
 				continue
@@ -238,16 +239,9 @@ func (s *slot) remove(heirs wal.Members, successor wire.Status) error {
 	if !known || status.Members.Index > heirs.Index && !status.Lineage().Forked(successor.Lineage()) {
 		return nil
 	}
-	marker, err := removedFormat.Encode(heirs)
-	if err == nil {
-		err = s.host.opts.Reserve.Lend(func() error { return disk.WriteFile(s.host.opts.FS, s.path(removedSuffix), marker) })
+	if err := s.markRemoved(heirs); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("remove replica: %w", err)
-	}
-	s.mu.Lock()
-	s.removed, s.heirs = true, &heirs
-	s.mu.Unlock()
 	s.halt(ErrUnknown)
 	own, err := wal.Read(s.host.opts.FS, s.path(""))
 	if err == nil {
@@ -259,6 +253,20 @@ func (s *slot) remove(heirs wal.Members, successor wire.Status) error {
 		return fmt.Errorf("remove replica: %w", err)
 	}
 	return s.discard()
+}
+
+func (s *slot) markRemoved(heirs wal.Members) error {
+	marker, err := removedFormat.Encode(heirs)
+	if err == nil {
+		err = s.host.opts.Reserve.Lend(func() error { return disk.WriteFile(s.host.opts.FS, s.path(removedSuffix), marker) })
+	}
+	if err != nil {
+		return fmt.Errorf("remove replica: %w", err)
+	}
+	s.mu.Lock()
+	s.removed, s.heirs = true, &heirs
+	s.mu.Unlock()
+	return nil
 }
 
 func (h *Host) readMarker(path string, format statefile.Format, value any) error {

@@ -141,13 +141,15 @@ func (h *Host) Create(ctx context.Context, id ID, voters []peer.ID) error {
 
 // Destroy removes a group held here from all its members, and returns once a quorum has done so.
 // The rest follow when they can be reached. It may be repeated.
-func (h *Host) Destroy(ctx context.Context, id ID) error {
+func (h *Host) Destroy(ctx context.Context, id ID) error { return h.destroy(ctx, id, nil) }
+
+func (h *Host) destroy(ctx context.Context, id ID, bound *wal.Position) error {
 	s := h.find(id)
 	if s == nil {
 		return fmt.Errorf("destroy group %s: %w", id, ErrUnknown)
 	}
 	status, err := s.awaitStatus()
-	switch {
+	switch status.Bound = bound; {
 	case err != nil:
 	case len(status.Members.Voters) > 0 && (!status.Removed || status.Presence == wire.Destroyed):
 		err = h.insist(ctx, wire.Message{Kind: wire.Destroy, Group: string(id), Status: cmp.Or(status.Ending, &status)}, status.Members, wire.Destroyed)

@@ -33,6 +33,9 @@ func (h *Host) dispatch(from peer.ID, m *wire.Message) {
 	if s == nil && (creates || m.Kind == wire.Destroy || m.Kind == wire.Offer) && wire.CheckGroup(m.Group) == nil {
 		s = h.ensure(ID(m.Group))
 	}
+	if s != nil && (m.Kind == wire.Ask || m.Kind == wire.Report) {
+		s.hearSurvivor(m.Status)
+	}
 	switch {
 	case m.Kind == wire.Report && m.Of != 0:
 		h.surveys.hear(m.Of, m)

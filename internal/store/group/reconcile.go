@@ -24,6 +24,10 @@ func (s *slot) reconcile(got reports) bool {
 	if !s.onDisk || len(members.Voters) == 0 {
 		return true // with no member to ask, a damaged replica waits until one calls
 	}
+	if ending, final := got.finalEnding(members); final {
+		s.enqueue(func() error { return s.destroy(ending) })
+		return false
+	}
 	s.noteMissedMembers(own.Members, got)
 	s.logless = got.logless()
 	s.contend(got, rivals)

@@ -102,6 +102,8 @@ type Status struct {
 	Awaits    []peer.ID    `cbor:"14,keyasint,omitempty"` // it does not vote until these have vouched for it
 	Forgot    bool         `cbor:"15,keyasint,omitempty"` // it has lost entries for certain, and none that it has heard from has them
 	Logless   []peer.ID    `cbor:"16,keyasint,omitempty"` // in an Ask: the members that last said that they have no log
+	// Bound, in an ending, exempts the replicas whose logs have passed it.
+	Bound *wal.Position `cbor:"17,keyasint,omitempty"`
 }
 
 // Whole reports whether there is a replica, and neither its log nor its machine is known to be damaged.
