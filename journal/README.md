@@ -174,9 +174,6 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [destroy-on-full-disks-not-fenced](bugs/open/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app can serve again, and is deleted when the cut heals. | open |
-| [old-members-revive](bugs/open/old-members-revive.md) | A | An old disk and a former member that returns can serve old rows, and displace the newer replicas. | open |
-| [recover-passes-over-silent-copy](bugs/open/recover-passes-over-silent-copy.md) | A | `recover` can pass over a newer copy on a silent node. | open |
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that are then lost. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived. | partly fixed |
@@ -284,6 +281,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-point-stops-copies](bugs/fixed/damaged-point-stops-copies.md) | A | A bad block in an old point kept a last replica from being copied or recovered. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
+| [destroy-on-full-disks-not-fenced](bugs/fixed/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app could serve again, and was deleted when the cut healed. | fixed |
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [failed-rewind-comes-later](bugs/fixed/failed-rewind-comes-later.md) | A | A rewind that had failed happened seconds later | fixed |
@@ -305,9 +303,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [no-start-stays-volatile](bugs/fixed/no-start-stays-volatile.md) | A | `deploy --no-start` left Redis volatile. | fixed |
 | [old-file-removal-rolled-back](bugs/fixed/old-file-removal-rolled-back.md) | A | A takeover brought back a file that was synced before a sleep and removed after it. | fixed |
+| [old-members-revive](bugs/fixed/old-members-revive.md) | A | An old disk and a former member that returns could serve old rows, and displace the newer replicas. | fixed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
 | [persisted-file-replaced-as-it-opens](bugs/fixed/persisted-file-replaced-as-it-opens.md) | A | With `--overlap`, a deploy could replace a persisted file just as the old version opened it. | fixed |
+| [recover-passes-over-silent-copy](bugs/fixed/recover-passes-over-silent-copy.md) | A | `recover` could pass over a newer copy on a silent node. | fixed |
 | [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |

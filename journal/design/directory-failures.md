@@ -37,7 +37,7 @@ would show a partial list as a whole one. `status` and `logs` use a hint while t
 ## Recovery
 
 A silent node now holds up only the groups that name it, by the survivor's log or by the directory. The survivor asks the directory's nodes itself, since one may have come back after the census.
-At first that [passed over a copy](../bugs/open/recover-passes-over-silent-copy.md) whose move both had missed. Making a shard again still needs the node with the lowest ID, so that two orders cannot make two.
+At first that [passed over a copy](../bugs/fixed/recover-passes-over-silent-copy.md) whose move both had missed. Making a shard again still needs the node with the lowest ID, so that two orders cannot make two.
 The search for lost names was a quorum read for each app, and is now one listing.
 
 ## Slow nodes

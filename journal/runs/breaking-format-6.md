@@ -19,4 +19,4 @@ If a cluster is lost between the `destroy` of a restored copy and the `recover` 
 
 A fourth tester, a model that wrote no fix, ran `scripts/check-promises` at a load of about 147. Twelve minutes of faults lost none of 41,986 acknowledged writes, and a rolling upgrade from `62b2aab3` broke no promise.
 Two timed promises broke under that load: 11 of 82 wakes took over 500 ms, and a drain beside a restart failed 11 calls.
-By hand it lost a write in two ways: [a reused address](../bugs/fixed/reboot-awaits-wiped-node.md), and [former members](../bugs/open/old-members-revive.md).
+By hand it lost a write in two ways: [a reused address](../bugs/fixed/reboot-awaits-wiped-node.md), and [former members](../bugs/fixed/old-members-revive.md).
