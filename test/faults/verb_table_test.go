@@ -65,6 +65,7 @@ func cutAtEachStep(t *testing.T, nodes int, verb string, killed victim) {
 	before := s.look()
 	c.Tidewell(s.args()...)
 	after := s.look()
+	comesOrGoes := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return (before[host] == absent) == (after[host] == absent) })
 	for step := 0; ; step++ {
 		s.set()
 		if !s.cut(step, killed) {
@@ -73,7 +74,7 @@ func cutAtEachStep(t *testing.T, nodes int, verb string, killed victim) {
 		}
 		t.Logf("cut at step %d", step)
 		if killed == theNode { // a client's successor comes at once, while the node may still be at work
-			for what, seen := range s.look() {
+			for what, seen := range s.look(comesOrGoes...) {
 				require.Contains(t, []string{before[what], after[what]}, seen, what)
 			}
 		}
@@ -93,6 +94,8 @@ type scene struct {
 }
 
 const absent = "absent"
+
+var hosts = []string{"tally", "other", "old.example", "new.example"}
 
 func (s *scene) set() {
 	home := s.Nodes[0]
@@ -162,11 +165,11 @@ func (s *scene) repeat() (said string) {
 	return said
 }
 
-// look returns all that a user can see of the scene.
-func (s *scene) look() map[string]string {
+// look returns all that a user can see of the scene. A host that may be half made or half gone is absent if it refuses.
+func (s *scene) look(halfThere ...string) map[string]string {
 	seen := map[string]string{"tokens": fmt.Sprint(s.tokens())}
-	for _, host := range []string{"tally", "other", "old.example", "new.example"} {
-		seen[host] = s.served(host)
+	for _, host := range hosts {
+		seen[host] = s.served(host, slices.Contains(halfThere, host))
 	}
 	if seen["tally"] == absent {
 		return seen
@@ -182,7 +185,7 @@ func (s *scene) look() map[string]string {
 	return seen
 }
 
-func (s *scene) served(host string) (seen string) {
+func (s *scene) served(host string, mayRefuse bool) (seen string) {
 	var last string
 	s.Eventually(host+" answers", func() bool {
 		reply := s.Get(s.Nodes[len(s.Nodes)-1], host, "/read")
@@ -191,11 +194,12 @@ func (s *scene) served(host string) (seen string) {
 			var got view
 			reply.JSON(s.t, &got)
 			seen = fmt.Sprint(got.Label, got.Rows, got.Lines)
-		case reply.Status == http.StatusNotFound:
+		case reply.Status == http.StatusNotFound, reply.Status == http.StatusServiceUnavailable && mayRefuse:
 			seen = absent
 		case reply.Body != last:
 			last = reply.Body
-			s.t.Logf("%s: %d %s", host, reply.Status, reply.Body)
+			logs, _ := s.Command("logs", host).CombinedOutput()
+			s.t.Logf("%s: %d %s%s", host, reply.Status, reply.Body, logs)
 		}
 		return seen != ""
 	})
