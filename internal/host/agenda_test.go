@@ -65,6 +65,33 @@ func TestJobsInDoubtKeepAStackAwakeForAWhile(t *testing.T) {
 	}
 }
 
+func TestABullJobThatKeepsItsWorkerFromRenewingTheLockIsRunning(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant(fmt.Sprint("HSET bull:q:1 processedOn ", time.Now().Add(-30*time.Minute).UnixMilli()), "LPUSH bull:q:active 1")
+	s.setUptime(time.Hour)
+	require.Equal(t, "a BullMQ job is running", s.work())
+	s.setUptime(10 * time.Minute)
+	require.Empty(t, s.work(), "earlier workers took it")
+}
+
+func TestAnOverdueJobWaitsForASidekiqThatSeldomPolls(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("SADD processes one", `HSET one info {"concurrency":1} busy 0`)
+	thread, err := s.Dial(s.context(), app.Cache)
+	require.NoError(t, err)
+	defer thread.Close()
+	_, err = io.WriteString(thread, "BRPOP queue:default 0\r\n")
+	require.NoError(t, err)
+	s.setUptime(time.Hour)
+	eventually(t, "Sidekiq is idle", func() bool { return s.work() == "" })
+	require.NoError(t, s.redis("ZADD", "schedule", time.Now().Add(-5*time.Minute).Unix(), `{"class":"Mail"}`).Err())
+	require.NotEmpty(t, s.work())
+	require.NoError(t, s.redis("HSET", "one", "quiet", "true").Err())
+	require.Empty(t, s.work(), "a quiet one polls no more")
+}
+
 func TestAnotherWorkerThatWaitsHidesNoSidekiqJob(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)

@@ -198,8 +198,7 @@ func (s *scene) served(host string, mayRefuse bool) (seen string) {
 			seen = absent
 		case reply.Body != last:
 			last = reply.Body
-			logs, _ := s.Command("logs", host).CombinedOutput()
-			s.t.Logf("%s: %d %s%s", host, reply.Status, reply.Body, logs)
+			s.t.Logf("%s: %d %s", host, reply.Status, reply.Body)
 		}
 		return seen != ""
 	})

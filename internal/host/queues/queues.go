@@ -21,6 +21,8 @@ const (
 	abandonedAfter = time.Minute
 	// stalledFor outlasts the lock of a BullMQ worker that has died, and the two checks that then put its job back.
 	stalledFor = 2 * time.Minute
+	// headStart is how long workers may run before their server is ready.
+	headStart = time.Minute
 	// bullTicks is how many points of a delayed job's score make a millisecond.
 	bullTicks = 4096
 )
@@ -119,9 +121,10 @@ func (r *reader) bullQueue(ctx context.Context, queue string) error {
 	if limited := r.PTTL(ctx, queue+"limiter").Val(); limited > 0 && len(waiting) > 0 {
 		r.noteJob(float64(time.Now().Add(limited).UnixMilli()))
 	}
-	// A job without a lock has just ended, or its worker has died.
+	// A job without a lock has just ended, or its worker has died, or is too busy with it to renew the lock.
 	if slices.ContainsFunc(active, func(id string) bool {
-		return r.isRecent(moved, stalledFor) || r.Exists(ctx, queue+id+":lock").Val() > 0
+		taken, _ := r.HGet(ctx, queue+id, "processedOn").Float64()
+		return timeOf(taken).After(r.workers.Since.Add(-headStart)) || r.isRecent(moved, stalledFor) || r.Exists(ctx, queue+id+":lock").Val() > 0
 	}) {
 		r.Running = "a BullMQ job is running"
 	}

@@ -125,6 +125,13 @@ func (r *reader) sidekiq(ctx context.Context, namespace string) error {
 			pids = append(pids, process.PID)
 		}
 	}
+	if threads > 0 { // each process moves the due jobs of every queue, however seldom it polls
+		for _, set := range []string{"schedule", "retry"} {
+			if now := time.Now(); r.ZCount(ctx, namespace+set, "-inf", strconv.FormatInt(now.Unix(), 10)).Val() > 0 {
+				r.noteJob(float64(now.UnixMilli()))
+			}
+		}
+	}
 	// Records expire in a sleep, and any process may then strike the others' names. So any worker may be one that has yet to report.
 	if reported < max(len(processes), r.workers.Count) && time.Since(r.workers.Since) < sidekiqBeat {
 		r.Running = sidekiqSilent

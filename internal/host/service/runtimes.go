@@ -14,6 +14,17 @@ import (
 // permissionFlag turns on Node's permission model, which would refuse to read the shim. It may stand in a line for the shell.
 var permissionFlag = regexp.MustCompile(`(^|[\s"'=])--(experimental[-_])?permission($|[\s"'=;])`)
 
+// archiveFlag has a JVM write an archive of its classes, which it refuses to do beside an agent.
+var archiveFlag = regexp.MustCompile(`-Xshare:dump|-XX:(ArchiveClassesAtExit=|\+AutoCreateSharedArchive|\+RecordDynamicDumpInfo|AOTMode=(record|create)|AOTCacheOutput=)`)
+
+func archivesClasses(release app.Release) bool {
+	texts := slices.Concat(release.Web, slices.Collect(maps.Values(release.Env)), slices.Collect(maps.Values(release.ImageEnv)))
+	for _, worker := range release.Workers {
+		texts = append(texts, worker.Argv...)
+	}
+	return slices.ContainsFunc(texts, archiveFlag.MatchString)
+}
+
 const requireNodeShim = "--require " + sandbox.NodeShim
 
 func takesNodeShim(ownOptions string, argv []string) bool {
@@ -33,6 +44,9 @@ func withRuntimeOptions(release app.Release) app.Release {
 	}
 	if !takesNodeShim(own("NODE_OPTIONS"), release.Web) {
 		delete(options, "NODE_OPTIONS")
+	}
+	if archivesClasses(release) {
+		delete(options, "JAVA_TOOL_OPTIONS")
 	}
 	release.Workers = slices.Clone(release.Workers)
 	for i, worker := range release.Workers {

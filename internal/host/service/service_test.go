@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 // Booting, probing and stopping are tested with the real programs in package host.
@@ -64,6 +65,25 @@ func TestParseSession(t *testing.T) {
 func TestNodeGetsNoShimUnderItsPermissionModel(t *testing.T) {
 	s := Programs{}.Web(app.Release{Web: []string{"node", "--permission", "--allow-fs-read=/app", "server.js"}}, FirstWebPort)
 	require.NotContains(t, strings.Join(s.Env, " "), "NODE_OPTIONS")
+}
+
+func TestAJVMThatArchivesItsClassesGetsNoAgent(t *testing.T) {
+	for _, release := range []app.Release{
+		{Web: []string{"java", "-XX:ArchiveClassesAtExit=/tmp/a.jsa", "-jar", "a.jar"}},
+		{Web: []string{"/bin/sh", "-c", "java -Xshare:dump && java -jar a.jar"}},
+		{Web: []string{"bin/start"}, Env: map[string]string{"JAVA_OPTS": "-XX:+AutoCreateSharedArchive"}},
+		{Web: []string{"bin/start"}, ImageEnv: map[string]string{"JAVA_TOOL_OPTIONS": "-XX:+AutoCreateSharedArchive"}},
+	} {
+		require.NotContains(t, strings.Join(Programs{}.Web(release, FirstWebPort).Env, " "), "agentpath", release)
+	}
+}
+
+func TestAStartScriptReadsJavasVersion(t *testing.T) {
+	script := exec.Command("/bin/sh", "-c", "java -version 2>&1 | head -1")
+	script.Env = Programs{}.Web(app.Release{Web: []string{"bin/start"}}, FirstWebPort).Env
+	first, err := script.Output()
+	require.NoError(t, err)
+	known.Bug(t, "jvm-agent-upsets-scripts", func(t known.T) { require.NotContains(t, string(first), "Picked up") })
 }
 
 func TestOnlyItsOwnPermissionFlagTakesNodesShimFromACommand(t *testing.T) {

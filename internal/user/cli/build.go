@@ -92,7 +92,7 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 		code.Web, code.Migrate = client.Shell(found.Web), client.Shell(found.Release)
 	}
 	change.Code = code
-	yieldToProduction(v.Folder, p, found, change)
+	yieldToProduction(v.Folder, p, found, current, change)
 	addSecret(found, current, change)
 	if found.Static == "" {
 		folders := writable{find: inFolder(v.Folder), persist: found.Persist, scratch: found.Scratch}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell/internal/app"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/detect"
@@ -46,9 +47,9 @@ func readDotenv(ctx context.Context, folder, envFile string) (map[string]string,
 	return env, err
 }
 
-// yieldToProduction drops what .env sets where the app's tools would prefer .env.production, since to them a real variable beats every file.
-func yieldToProduction(folder string, p project, found detect.App, change *client.Change) {
-	const name = ".env.production"
+// yieldToProduction drops what .env sets where the app's tools would prefer .env.production or the like, since to them a real variable beats every file.
+func yieldToProduction(folder string, p project, found detect.App, current app.Release, change *client.Change) {
+	name := ".env." + cmp.Or(found.Mode, "production")
 	uploaded, _ := bundle.Without(os.DirFS(folder), p.config.Exclude) // the upload meets the same error
 	if _, err := fs.Stat(uploaded, name); err != nil || len(p.dotenv) == 0 {
 		return
@@ -70,6 +71,8 @@ func yieldToProduction(folder string, p project, found detect.App, change *clien
 		delete(change.FileEnv, key)
 		if value, isSet := p.configEnv[key]; isSet {
 			change.FileEnv[key] = value
+		} else if _, isGiven := change.SetEnv[key]; current.EnvFromFile[key] && !isGiven { // kept from an earlier deploy
+			change.UnsetEnv = append(change.UnsetEnv, key)
 		}
 	}
 }

@@ -59,6 +59,8 @@ type App struct {
 	SecretUnless []string
 	// ProductionNames are the beginnings of the variables for which its tools put .env.production before .env.
 	ProductionNames []string
+	// Mode is what its build names in the place of "production", if anything.
+	Mode string
 	// Persist and Scratch are the folders that its framework writes to.
 	Persist, Scratch []string
 
@@ -251,7 +253,7 @@ func withAssets(own, assets App) App {
 	// An asset's build may call the app's own tools, as Tailwind does for gems.
 	firstBuild := slices.IndexFunc(append(slices.Clone(p.Steps), plan.Step{Title: buildTitle}), func(s plan.Step) bool { return s.Title == buildTitle })
 	p.Steps = slices.Insert(p.Steps, firstBuild, a.Steps...)
-	own.ProductionNames = append(own.ProductionNames, assets.ProductionNames...)
+	own.ProductionNames, own.Mode = append(own.ProductionNames, assets.ProductionNames...), assets.Mode
 	p.Caches = append(p.Caches, a.Caches...)
 	own.Exclude, own.Notices = append(own.Exclude, assets.Exclude...), append(own.Notices, assets.Notices...)
 	return own

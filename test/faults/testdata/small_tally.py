@@ -31,7 +31,7 @@ class Tally(BaseHTTPRequestHandler):
                 view["rows"] = query("SELECT n FROM tally ORDER BY n")
             if os.path.exists("/data/tally"):
                 with open("/data/tally") as file:
-                    view["lines"] = [int(line) for line in file]
+                    view["lines"] = [int(line.split()[0]) for line in file]
         self.answer(view)
 
     def answer(self, value: object) -> None:

@@ -10,6 +10,7 @@ const (
 	lstore1, pop2, dup, dup2, dup2X2         = 0x40, 0x58, 0x59, 0x5c, 0x5e
 	iadd, ladd, lsub, lmul, lneg             = 0x60, 0x61, 0x65, 0x69, 0x75
 	ishr, lshr, i2l, lcmp                    = 0x7a, 0x7b, 0x85, 0x94
+	lconst1, ldiv                            = 0x0a, 0x6d
 	ifle, jump, leave                        = 0x9e, 0xa7, 0xb1
 	getfield, putfield, invokevirtual        = 0xb4, 0xb5, 0xb6
 )
@@ -20,8 +21,8 @@ const (
 	time0, time1, pool0, pool1, trigger0, trigger1 = index + 14, index + 15, index + 27, index + 28, index + 32, index + 33
 )
 
-// lateBits makes a task that is 2^36 ns behind, or 69 s, skip. A shorter delay is made up for, as Java promises.
-const lateBits = 36
+// lateBits makes a task that is 2^42 ns behind, or 73 minutes, skip. A shorter delay may be a slow run's, and is made up for, as Java promises.
+const lateBits = 42
 
 // original is the code of setNextRunTime: time = period > 0 ? time + period : triggerTime(-period).
 var original = [...]byte{
@@ -36,7 +37,7 @@ var addition = [...]byte{
 	aload0, dup, getfield, time0, time1,
 	aload0, getfield, pool0, pool1, lconst0, invokevirtual, trigger0, trigger1, aload0, getfield, time0, time1, lsub, // late = now - time
 	dup2, bipush, lateBits, lshr, lconst0, lcmp, iconst1, iadd, iconst1, ishr, i2l, // skips = late>>lateBits > 0 ? 1 : 0
-	dup2X2, pop2, lload1, ladd, lmul, ladd, putfield, time0, time1, // time += skips * (late + period)
+	dup2X2, pop2, lload1, ldiv, lconst1, ladd, lload1, lmul, lmul, ladd, putfield, time0, time1, // time += skips * (late/period + 1) * period
 }
 
 // These are for the assembly.
