@@ -128,6 +128,7 @@ func (l *List) serveGreeting(_ context.Context, _ peer.ID, theirs greeting) (gre
 	case theirs.Cluster == 0 && l.hasOutgrown(theirs.Level):
 		return greeting{}, errOutgrown
 	case theirs.Cluster == 0:
+		l.noteMembers()
 		ours.Guides = map[peer.ID]string{}
 		for _, n := range l.From(peer.NewID(), 2) {
 			if n.Health == Up && n.PeerAddr != theirs.Addr {
@@ -180,6 +181,8 @@ func (l *List) joinOrFound(ctx context.Context) error {
 		} else if caller := l.Peers.ForeignCaller(); caller != "" && len(l.cfg.Join) == 0 { // this node's key may have gone with its disk
 			err = fmt.Errorf("a node with another cluster key has called from %s: to join its cluster, put that key in this node's key file and restart; "+
 				"to found a new one, give --join %s", caller, l.cfg.Advertise)
+		} else if noted := l.checkNeverHadMembers(); noted != nil {
+			err = noted
 		} else if err == nil {
 			circle := l.noteCircle(replies)
 			agreed := !slices.ContainsFunc(replies, func(g greeting) bool { return !slices.Equal(g.Circle, circle) })

@@ -9,7 +9,8 @@ import (
 	"tidewell/internal/known"
 )
 
-func TestAWipedSingleSeedFoundsNoSecondCluster(t *testing.T) {
+// Nothing is left of its machine but the key.
+func TestAReinstalledSingleSeedFoundsNoSecondCluster(t *testing.T) {
 	cfgs := configs(t, 3, 1)
 	stop(t, start(t, cfgs...)...)
 	require.NoError(t, os.RemoveAll(cfgs[0].Dir))

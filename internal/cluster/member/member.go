@@ -40,6 +40,8 @@ type Config struct {
 	Key        []byte
 	// KeyInDir says that the key would be lost with Dir.
 	KeyInDir bool
+	// KeyFile, if set, is where the key came from.
+	KeyFile string
 	// PeerAddr is listened on. Advertise is what others dial, if that differs.
 	PeerAddr, Advertise string
 	// Join lists seed addresses, and may include this node's own.
@@ -209,6 +211,7 @@ func (l *List) enter(ctx context.Context) error {
 	l.introduce()
 	l.retirePredecessors()
 	if !l.listsOthers() && l.Count() > 1 {
+		l.noteMembers()
 		l.cfg.Logger.Warn("add other nodes to this one's --join: if it lost its disk, it could not find its cluster")
 	}
 	if err := l.SaveTable(); err != nil {
