@@ -41,7 +41,8 @@ func TestAStackGetsItsLostNameBackUnlessAnotherHasIt(t *testing.T) {
 	desk := nodes[0]
 	lost, whole := deployOn("lost", nodes...), deployOn("whole", nodes...)
 	requireOnly(nodes, lost, whole)
-	require.NoError(t, desk.Directory.Release(ctx, lost.ID))
+	require.NoError(t, desk.Directory.Delete(ctx, directory.AppKey("lost"), directory.AnyVersion))
+	require.NoError(t, desk.Directory.RetireOrigin(ctx, lost.ID))
 	rival := deployOn("lost", nodes...)
 
 	nameless, err := desk.Repair.FindNameless(ctx, nil)

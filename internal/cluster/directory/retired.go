@@ -15,6 +15,8 @@ import (
 const (
 	retiredKeyPrefix = "retired/"
 	retiredPerKey    = 256
+	// originPrefix marks a stack of which only a copy is known to be destroyed.
+	originPrefix = "origin:"
 )
 
 // AppKey returns the key of an app's name.
@@ -37,6 +39,23 @@ func (d *Directory) Reinstate(ctx context.Context, key, holder string) (bool, er
 		return slices.DeleteFunc(holders, func(other string) bool { return other == holder })
 	})
 	return slices.Contains(before, holder), err
+}
+
+// RetireOrigin notes that a stack's copy from the archive is being destroyed. The stack itself may live on without its name.
+func (d *Directory) RetireOrigin(ctx context.Context, id app.ID) error {
+	return d.Retire(ctx, AppKey(id.Name()), originPrefix+string(id))
+}
+
+// ReinstateOrigin takes that note back.
+func (d *Directory) ReinstateOrigin(ctx context.Context, id app.ID) error {
+	_, err := d.Reinstate(ctx, AppKey(id.Name()), originPrefix+string(id))
+	return err
+}
+
+// Released reports whether a stack has given up its name, which it does only once it is destroyed.
+func (d *Directory) Released(ctx context.Context, id app.ID) (bool, error) {
+	holders, err := d.Retired(ctx, AppKey(id.Name()))
+	return slices.Contains(holders, string(id)), err
 }
 
 // Retired returns the holders that are noted for a key.
@@ -67,7 +86,7 @@ type Retirements map[string][]string
 // Has reports whether a key was taken from a holder.
 func (r Retirements) Has(key, holder string) bool { return slices.Contains(r[key], holder) }
 
-// Destroyed lists the stacks that have given up their names.
+// Destroyed lists the stacks that have given up their names, or whose copies have.
 func (r Retirements) Destroyed() (ids []app.ID) {
 	for key, holders := range r {
 		if strings.HasPrefix(key, appKeyPrefix) {
@@ -83,7 +102,7 @@ func (r Retirements) Destroyed() (ids []app.ID) {
 func (d *Directory) Retirements(ctx context.Context) (Retirements, error) {
 	all := Retirements{}
 	if err := d.Walk(ctx, retiredKeyPrefix, func(entry Entry) error {
-		all[strings.TrimPrefix(entry.Key, retiredKeyPrefix)] = strings.Fields(string(entry.Value))
+		all[strings.TrimPrefix(entry.Key, retiredKeyPrefix)] = strings.Fields(strings.ReplaceAll(string(entry.Value), originPrefix, ""))
 		return nil
 	}); err != nil {
 		return nil, fmt.Errorf("read what was removed: %w", err)

@@ -52,17 +52,15 @@ func (d *Directory) EndTenure(ctx context.Context, a App) error {
 	}
 }
 
-func (d *Directory) readTenure(ctx context.Context, name string) (next, version uint64, err error) {
-	entry, err := d.Get(ctx, tenureKeyPrefix+name)
-	if errors.Is(err, ErrNotFound) {
-		// A shard that was made again has forgotten the tenures, so it begins above them all.
-		return d.Announced(ShardOfName(name)).Index / group.RefoundLeap << 32, Absent, nil
-	}
-	if err == nil {
-		next, err = strconv.ParseUint(string(entry.Value), 10, 64)
+func (d *Directory) readTenure(ctx context.Context, name string) (next, version uint64, _ error) {
+	got, err := d.ask(ctx, request{Shard: ShardOfName(name), Get: new(tenureKeyPrefix + name)})
+	if err == nil && len(got.Entries) > 0 {
+		version = got.Entries[0].Version
+		next, err = strconv.ParseUint(string(got.Entries[0].Value), 10, 64)
 	}
 	if err != nil {
 		return 0, 0, fmt.Errorf("read the tenure of %s: %w", name, err)
 	}
-	return next, entry.Version, nil
+	// A shard that was recovered may have forgotten tenures, so it goes on above them all.
+	return max(next, group.SalvageFloor(max(got.Committed, d.Announced(ShardOfName(name)).Index))), version, nil
 }

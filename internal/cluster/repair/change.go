@@ -34,6 +34,11 @@ type changeRequest struct {
 func (r *Repairer) run(id group.ID, j job) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, jobTimeout)
 	defer cancel()
+	defer func() {
+		if _, isStack := directory.StackOf(id); isStack && (j.seek || err != nil) {
+			_ = r.dropIfDestroyed(ctx, id) // the job comes up again
+		}
+	}()
 	members := j.members
 	if j.seek {
 		return r.seekMembers(ctx, id, members)

@@ -115,26 +115,29 @@ func (r *Repairer) IsWhole(ctx context.Context, id app.ID) (bool, error) {
 	return whole && !r.Directory.Abandoned(id), err
 }
 
-// CheckName fails with ErrNameTaken if the stack's name belongs to another that may still exist.
+// CheckName fails with ErrDestroyed, or with ErrNameTaken if the stack's name belongs to another that may still exist.
 // Otherwise it returns the stack that the directory names, if any.
-func (r *Repairer) CheckName(ctx context.Context, id app.ID) (named app.ID, _ error) {
-	entry, err := r.Directory.Lookup(ctx, id.Name())
-	if errors.Is(err, directory.ErrNotFound) {
-		return "", nil
-	} else if err != nil || entry.ID == id || r.Directory.Abandoned(entry.ID) {
-		return entry.ID, err
+func (r *Repairer) CheckName(ctx context.Context, id app.ID) (named directory.App, _ error) {
+	if err := r.checkNotDestroyed(ctx, directory.GroupID(id)); err != nil {
+		return named, err
 	}
-	found, err := r.replicasOf(ctx, directory.GroupID(entry.ID))
-	if err == nil && len(found.replicas)+len(found.awaited(entry.Replicas)) > 0 {
+	named, err := r.Directory.Lookup(ctx, id.Name())
+	if errors.Is(err, directory.ErrNotFound) {
+		return named, nil
+	} else if err != nil || named.ID == id || r.Directory.Abandoned(named.ID) {
+		return named, err
+	}
+	found, err := r.replicasOf(ctx, directory.GroupID(named.ID))
+	if err == nil && len(found.replicas)+len(found.awaited(slices.Concat(named.Replicas, named.Joining))) > 0 {
 		err = ErrNameTaken
 	}
-	return entry.ID, err
+	return named, err
 }
 
 // RestoreName gives a stack of FindNameless its name back.
 func (r *Repairer) RestoreName(ctx context.Context, id app.ID) error {
 	named, err := r.CheckName(ctx, id)
-	if err != nil || named == id {
+	if err != nil || named.ID == id {
 		return err
 	}
 	found, err := r.replicasOf(ctx, directory.GroupID(id))
@@ -145,8 +148,10 @@ func (r *Repairer) RestoreName(ctx context.Context, id app.ID) error {
 	if !whole {
 		return errors.New("it has no quorum")
 	}
-	if named != "" { // destroyed, which the shard has forgotten
-		if err := r.Directory.Release(ctx, named); err != nil {
+	if named.ID != "" { // destroyed, which the shard has forgotten
+		if err := r.Directory.EndTenure(ctx, named); err != nil {
+			return err
+		} else if err := r.Directory.Release(ctx, named.ID); err != nil {
 			return err
 		}
 	}
@@ -154,10 +159,8 @@ func (r *Repairer) RestoreName(ctx context.Context, id app.ID) error {
 	if err != nil {
 		return err
 	}
-	if named != "" {
-		tenure++
-	}
-	if _, err := r.Directory.Reinstate(ctx, directory.AppKey(id.Name()), string(id)); err != nil { // a copy from the archive may have been destroyed
+	tenure++ // its own is lost, so it takes one that no token has
+	if err := r.Directory.ReinstateOrigin(ctx, id); err != nil {
 		return err
 	}
 	winner, err := r.Directory.Claim(ctx, directory.App{ID: id, Replicas: members.Voters, MovedAt: members.Index, Tenure: tenure})

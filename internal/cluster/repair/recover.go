@@ -74,7 +74,7 @@ func (r *Repairer) FindStranded(ctx context.Context) (_ []Stranded, silent []pee
 	}
 	groups := slices.Sorted(maps.Keys(suspects.replicas))
 	found, err := r.strandedAmong(ctx, suspects.answering, groups...)
-	return found, suspects.silent, err
+	return r.withoutDestroyed(ctx, found), suspects.silent, err
 }
 
 func (r *Repairer) strandedAmong(ctx context.Context, nodes []peer.ID, groups ...group.ID) (found []Stranded, _ error) {

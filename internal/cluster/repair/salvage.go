@@ -74,6 +74,8 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 	failpoint.Hit("recover.chosen")
 	if err := r.checkNotReplaced(ctx, id); err != nil {
 		return struct{}{}, err
+	} else if err := r.checkNotDestroyed(ctx, id); err != nil {
+		return struct{}{}, err
 	}
 	if err := r.forsake(ctx, id, standing.Lost); err != nil {
 		return struct{}{}, err

@@ -131,7 +131,7 @@ func (a *API) retireOrigin(ctx context.Context, id app.ID) error {
 	if err != nil || origin == unfinished || origin.Name() != id.Name() {
 		return err
 	}
-	return a.Cluster.Directory.Retire(ctx, directory.AppKey(id.Name()), string(origin))
+	return a.Cluster.Directory.RetireOrigin(ctx, origin)
 }
 
 // originKey holds the archived stack that one was restored from, so that its domains and tokens go to no other of that name.

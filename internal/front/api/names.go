@@ -32,7 +32,7 @@ func (a *API) restoreNames(ctx context.Context, only string, stranded []repair.S
 			fmt.Fprintf(out, "%s: %v\n", id.Name(), err)
 			failed++
 		} else {
-			fmt.Fprintf(out, "%s: has its name again\n", id.Name())
+			fmt.Fprintf(out, "%s: has its name again; make its limited tokens anew\n", id.Name())
 		}
 	}
 	if failed > 0 {

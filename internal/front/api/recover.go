@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -132,7 +133,7 @@ func (a *API) recoverOne(ctx context.Context, s repair.Stranded, out io.Writer) 
 	if id, ok := directory.StackOf(s.Group); ok && len(s.Awaited) == 0 { // its jobs must not run beside those of the name's new app
 		if _, err := a.Cluster.Repair.CheckName(ctx, id); err != nil {
 			fmt.Fprintf(out, "%s: %v\n", id.Name(), err)
-			return false
+			return errors.Is(err, repair.ErrDestroyed)
 		}
 	}
 	survivor, err := a.Cluster.Repair.Recover(ctx, s)

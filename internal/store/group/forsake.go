@@ -11,8 +11,8 @@ import (
 
 const (
 	forsakenName = "log.forsaken"
-	// RefoundLeap is added to the last known index of a group that is made again. It passes any that the lost one reached.
-	RefoundLeap = 256 * salvageLeap
+	// refoundLeap is added to the last known index of a group that is made again. It passes any that the lost one reached.
+	refoundLeap = 256 * salvageLeap
 )
 
 var errWhole = errors.New("its replica is whole after all")
@@ -57,7 +57,7 @@ func (s *slot) forsake() error {
 // Refound makes a group again, empty, whose members had that index. The caller vouches that
 // each of its replicas is gone for good or forsaken. The voters are as after Salvage.
 func (h *Host) Refound(id ID, membersIndex uint64, partner peer.ID) error {
-	s, index := h.ensure(id), membersIndex+RefoundLeap
+	s, index := h.ensure(id), membersIndex+refoundLeap
 	fresh := logFrom(wal.Position{Term: index, Index: index}, h.pairWith(partner))
 	return annotate("make group "+string(id)+" again", s.awaitJob(func() error {
 		if err := s.forsake(); err != nil {

@@ -18,8 +18,11 @@ import (
 // other replica that is left takes the salvaged one for newer than its own.
 const salvageLeap = 2 * core.MaxDiffEntries
 
+// SalvageFloor returns a number that passes every index of the histories that a group had lost by this index. It is zero if none was.
+func SalvageFloor(index uint64) uint64 { return index - index%salvageLeap }
+
 // SalvagedBetween reports whether a group was salvaged, or made again, between two indexes of its log.
-func SalvagedBetween(earlier, later uint64) bool { return earlier/salvageLeap < later/salvageLeap }
+func SalvagedBetween(earlier, later uint64) bool { return SalvageFloor(earlier) < SalvageFloor(later) }
 
 // ErrNotStranded refuses to salvage a group whose quorum may still return.
 var ErrNotStranded = errors.New("its voters that are not gone for good are a quorum")

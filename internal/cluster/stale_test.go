@@ -1,0 +1,82 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
+)
+
+func TestARecoveredShardGivesNoTenureTwice(t *testing.T) {
+	nodes, ctx := newNodes(t, 5), t.Context()
+	pinReplicas(nodes)
+	start(nodes...)
+	shard := directory.ShardOfName("shop")
+	holders, others := splitByShard(nodes, shard)
+	requireOnly(nodes)
+	survivor, via, lost := holders[2], others[0], []peer.ID{holders[0].id(), holders[1].id()}
+	var given []uint64
+	passName := func() {
+		next, err := via.Directory.NextTenure(ctx, "shop")
+		require.NoError(t, err)
+		assert.NotContains(t, given, next)
+		given = append(given, next)
+		require.NoError(t, via.Directory.EndTenure(ctx, directory.App{ID: app.NewID("shop"), Tenure: next}))
+	}
+	passName()
+	requireStored(nodes)
+	survivor.stop()
+	passName()
+	passName()
+	a := deployOn("shop", others[0], others[1], holders[0])
+	via.write(a.ID, "last")
+	holders[0].stop()
+	holders[1].stop()
+	start(survivor)
+	require.NoError(t, via.Members.Remove(lost...))
+	require.NoError(t, survivor.Members.Remove(lost...))
+	eventually(t, func(c *assert.CollectT) {
+		require.NoError(c, via.recover(repair.Stranded{Group: shard.Group(), Survivor: survivor.id()}))
+	})
+
+	passName()
+	ofANewToken, err := via.Directory.Tenure(ctx, "shop")
+	require.NoError(t, err)
+	eventually(t, func(c *assert.CollectT) { require.NoError(c, via.Repair.RestoreName(ctx, a.ID)) })
+	named, err := via.Directory.Lookup(ctx, "shop")
+	require.NoError(t, err)
+	require.NotContains(t, append(given, ofANewToken), named.Tenure)
+}
+
+func TestAReplicaThatMissedADestructionIsNotRecovered(t *testing.T) {
+	nodes, ctx := newNodes(t, 5), t.Context()
+	pinReplicas(nodes)
+	start(nodes...)
+	holders, others := splitByShard(nodes, directory.ShardOfName("shop"))
+	away, via := holders[0], holders[1]
+	a := deployOn("shop", away, others[0], others[1])
+	id := directory.GroupID(a.ID)
+	away.write(a.ID, "secret")
+	requireOnly(nodes, a)
+	away.stop()
+	require.NoError(t, others[0].Groups.Destroy(ctx, id))
+	require.NoError(t, via.Directory.Release(ctx, a.ID))
+	others[0].stop()
+	others[1].stop()
+	start(away)
+	away.awaitSilent(a.Replicas[1:]...)
+	require.True(t, away.Groups.Holds(id))
+
+	found, _, err := away.Repair.FindStranded(ctx)
+	require.NoError(t, err)
+	assert.False(t, slices.ContainsFunc(found, func(s repair.Stranded) bool { return s.Group == id }))
+	require.NoError(t, away.Members.Remove(a.Replicas[1:]...))
+	require.Error(t, away.recover(repair.Stranded{Group: id, Survivor: away.id()}))
+	eventually(t, func(c *assert.CollectT) { require.False(c, away.Groups.Holds(id)) })
+}
