@@ -177,7 +177,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that are then lost. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived. | partly fixed |
-| [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed that is wiped while it is cut off founds a second cluster, whose apps are later set aside. | open |
+| [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed whose whole machine is installed again while it is cut off founds a second cluster, whose apps later become forks. | partly fixed |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
 | [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | open |
@@ -309,6 +309,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
 | [persisted-file-replaced-as-it-opens](bugs/fixed/persisted-file-replaced-as-it-opens.md) | A | With `--overlap`, a deploy could replace a persisted file just as the old version opened it. | fixed |
 | [recover-passes-over-silent-copy](bugs/fixed/recover-passes-over-silent-copy.md) | A | `recover` could pass over a newer copy on a silent node. | fixed |
+| [recovered-shard-repeats-tenures](bugs/fixed/recovered-shard-repeats-tenures.md) | A | After a shard's recovery, a token of a name's earlier owner worked on the next owner's app. | fixed |
 | [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |
@@ -458,6 +459,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
+| [recover-revives-destroyed-app](bugs/fixed/recover-revives-destroyed-app.md) | B | `recover` brought back a destroyed app. | fixed |
 | [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
 | [redirected-call-counts](bugs/fixed/redirected-call-counts.md) | B | A scheduled call that was sent away to a page that is no login counted as done. | fixed |
 | [refused-write-readable](bugs/fixed/refused-write-readable.md) | B | On a busy node, a write that a full volume had refused could still be read. | fixed |
