@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 func TestAnAppThatStaysInATransferIsKeptAwakeAndThenStoppedCleanly(t *testing.T) {
@@ -19,6 +20,6 @@ func TestAnAppThatStaysInATransferIsKeptAwakeAndThenStoppedCleanly(t *testing.T)
 	require.NoError(t, s.Freeze(s.context()))
 	sealed, err := s.Save(s.context())
 	require.NoError(t, err)
-	require.False(t, sealed.Parts[app.Web].HasProcess())
+	known.Bug(t, "some-programs-get-no-image", func(t known.T) { require.True(t, sealed.Parts[app.Web].HasProcess()) })
 	require.Regexp(t, "clean stop.*blocking write", sealed.Parts[app.Web].Note)
 }

@@ -18,6 +18,10 @@ version with a node for each step.
 before it has tried anything, and the test would prove nothing. So the parts go first, the app notices the gap in
 its monotonic clock and writes, and the node resumes only once the app has changed its process name to say so.
 
+**One table for the verbs.** `TestEveryVerbCanBeCutAtEachStepAndRepeated` kills the node, or the client, at a verb's first sync of a log, then at its second, and so on.
+What users see must then be as before or as after, and a repeat must leave the latter. Its first 739 cuts found two mistakes, both the test's: a name that is half made or half gone may answer 503, and its second app misread the first one's file.
+`drain`, `remove`, `recover` and `restore-cluster` are not in it.
+
 **A healed replica has to serve.** After each damage or loss the test takes another node away, moves the stack to the
 healed one, and kills PostgreSQL so that it reads its files again.
 

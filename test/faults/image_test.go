@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/proxy"
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -68,7 +69,7 @@ func TestLateImageDamageWithoutAStandbyCostsOneRequestAndOneBoot(t *testing.T) {
 			want[part] = "empty"
 		}
 		var got map[app.Part]string
-		t.Logf("with damage to %s the first reply is %d", part, first.Status)
+		known.Race(t, "request-fails-unretryably", func(t known.T) { require.Equal(t, http.StatusOK, first.Status, "with damage to %s", part) })
 		switch {
 		case first.Status == http.StatusOK: // the part met the damage by itself, or the app's client tried again
 			first.JSON(t, &got)

@@ -30,6 +30,8 @@ type layout struct {
 	byInode  map[fileKey]int    // index in files
 	shared   map[[2]uint64]int  // device and inode to the pager's object number
 	paged    map[[2]uint64]bool // see findPagedMemfds
+
+	sharedNames map[[2]uint64]string // see takeLivingName
 }
 
 type fileKey struct {
@@ -70,6 +72,9 @@ func (l *layout) add(pid int, p *process, mappings []mapping) (space addressSpac
 			return space, unsupported("memory at the reserved address %#x in process %d", m.Start, p.PID)
 		case m.oddFlag != "":
 			return space, unsupported("memory with flag %q (%s) in process %d", m.oddFlag, m.name, p.PID)
+		}
+		if err := l.takeLivingName(pid, &m); err != nil {
+			return space, err
 		}
 		content, err := l.classify(pid, &m, m.changed && m.device != 0 && (code[[2]uint64{m.device, m.inode}] || programData.MatchString(m.name)))
 		if err != nil {

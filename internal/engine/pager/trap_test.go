@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/known"
 )
 
 func TestCallsThatCannotBeFollowedFailAlikeUnderSignalsAndChangeNothing(t *testing.T) {
@@ -18,7 +19,9 @@ func TestCallsThatCannotBeFollowedFailAlikeUnderSignalsAndChangeNothing(t *testi
 	for _, memory := range []string{"shared", "scattered"} {
 		s := boot(t, program, memory)
 		s.cycleOffTheClock()
-		require.Equal(t, "ENOMEM ENOMEM ENOMEM whole", s.Ask(""), memory)
+		results := s.Ask("")
+		require.Equal(t, "ENOMEM ENOMEM ENOMEM whole", results, memory)
+		known.Bug(t, "rare-memory-calls-fail", func(t known.T) { require.NotContains(t, results, "ENOMEM") })
 	}
 }
 

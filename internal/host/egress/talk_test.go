@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
 )
 
 func TestWhatCountsAsAQuestion(t *testing.T) {
@@ -40,4 +42,11 @@ func TestWhatCountsAsAQuestion(t *testing.T) {
 		}
 		require.Equal(t, [2]bool{c.awaits, c.mayAwait}, [2]bool{heard.awaits(at(c.at)), heard.mayAwait(at(c.at))}, name)
 	}
+}
+
+func TestAQuestionIsAwaitedForMinutes(t *testing.T) {
+	var heard talk
+	asked := time.Now()
+	heard.send(asked, 300)
+	known.Bug(t, "slow-outbound-call-is-reset", func(t known.T) { require.True(t, heard.awaits(asked.Add(5*time.Minute))) })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 func TestALookBackCoversFiveMinutesAndEachSchedulesLastTime(t *testing.T) {
@@ -16,4 +17,5 @@ func TestALookBackCoversFiveMinutesAndEachSchedulesLastTime(t *testing.T) {
 		got = append(got, due.UTC().Format("15:04"))
 	}
 	require.Equal(t, []string{"03:00", "12:00", "12:26", "12:28", "12:30"}, got)
+	known.Bug(t, "outage-costs-scheduled-calls", func(t known.T) { require.Contains(t, got, "12:24") })
 }

@@ -540,6 +540,15 @@ def test_unix_sockets_that_were_reset() -> None:
         same(own.recv(9), b"")
 
 
+def test_named_semaphore() -> None:
+    libc.sem_open.restype = ctypes.c_void_p
+    made = ctypes.c_void_p(libc.sem_open(b"/turn", os.O_CREAT | os.O_EXCL, 0o600, 3))
+    pause()
+    c(libc.sem_post(made))
+    with open("/dev/shm/sem.turn", "rb") as by_name:
+        same(by_name.read(1), b"\4")
+
+
 def busy_packets_behind_a_reset() -> None:
     """an unread error on a Unix socket"""
     own = reset_by_peer(socket.SOCK_SEQPACKET, b"bye")
