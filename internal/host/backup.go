@@ -18,9 +18,6 @@ import (
 	"tidewell/internal/wait"
 )
 
-// dumpAttempts is how often a dump may find that its snapshot is from before a migration.
-const dumpAttempts = 10
-
 // ErrReplaced means that the two halves of a backup would be from different sides of a restore or a rewind.
 var ErrReplaced = errors.New("the app's data was replaced during the backup, so run it again")
 
@@ -195,6 +192,8 @@ func (in *Instance) runTool(ctx context.Context, tool program, stdin io.Reader, 
 	status, err := in.runGuest(ctx, tool, stdin, stdout, &complaints)
 	if err == nil && status == service.MigratedStatus {
 		return ErrMigrated
+	} else if err == nil && status == service.OutdatedStatus {
+		return fmt.Errorf("%w %.1000s", errOutdated, complaints.String())
 	} else if err == nil && status != 0 {
 		return fmt.Errorf("%.1000s (status %d)", complaints.String(), status)
 	}

@@ -62,7 +62,7 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, about app.Du
 		})
 		_, _ = io.Copy(io.Discard, copied)
 	}()
-	err := in.backupStep(ctx, "", nil, output, "dump", strconv.Itoa(dumpAttempts))
+	err := in.runDump(ctx, output)
 	if feed.CloseWithError(err); err != nil {
 		cancel()
 	}

@@ -41,3 +41,22 @@ func (l *Loader) executeWithLentPath(ctx context.Context, statement string) erro
 	err = l.executeWithEnoughMemory(ctx, statement)
 	return cmp.Or(l.conn.Exec(ctx, takeBack).Close(), err)
 }
+
+// lengthenPath adds each schema that no other could be mistaken for: none has a function, relation or type of the same name.
+const lengthenPath = `
+WITH names (space, name) AS (SELECT pronamespace, proname FROM pg_catalog.pg_proc WHERE oid >= 16384
+		UNION SELECT typnamespace, typname FROM pg_catalog.pg_type WHERE oid >= 16384 UNION SELECT relnamespace, relname FROM pg_catalog.pg_class WHERE relkind = 'S'),
+	distinctive AS (SELECT space FROM (SELECT space, count(*) OVER (PARTITION BY name) AS spaces FROM names) counted GROUP BY space HAVING max(spaces) = 1)
+SELECT pg_catalog.set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), ''), string_agg(space::regnamespace::text, ', ' ORDER BY space)), false)
+FROM distinctive`
+
+// executeOnLongerPath is for an index whose function counts on a path that only the app's sessions set.
+func (l *Loader) executeOnLongerPath(ctx context.Context, statement string) error {
+	before, err := l.query(ctx, "SHOW search_path", 1)
+	if err != nil {
+		return err
+	} else if err = l.conn.Exec(ctx, lengthenPath).Close(); err == nil {
+		err = l.executeWithLentPath(ctx, statement)
+	}
+	return cmp.Or(l.conn.Exec(ctx, "SELECT pg_catalog.set_config('search_path', "+literal(before[0][0])+", false)").Close(), err)
+}

@@ -178,9 +178,11 @@ func (l *Loader) try(ctx context.Context, statement string, skippable *regexp.Re
 	if refused && !l.inTransaction() && l.mode == defining && !needless.MatchString(statement) {
 		return cmp.Or(l.become(ctx, computing), l.try(ctx, statement, skippable))
 	}
-	if refused && !l.inTransaction() && slices.Contains(undefinedNames, refusal.Code) && computes.MatchString(statement) && defines(statement) {
-		err = l.executeWithLentPath(ctx, statement)
-		refusal, refused = verdict(err)
+	for _, again := range []func(context.Context, string) error{l.executeWithLentPath, l.executeOnLongerPath} {
+		if refused && !l.inTransaction() && slices.Contains(undefinedNames, refusal.Code) && computes.MatchString(statement) && defines(statement) {
+			err = again(ctx, statement)
+			refusal, refused = verdict(err)
+		}
 	}
 	if !refused || l.inTransaction() {
 		return explain(err)

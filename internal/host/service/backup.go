@@ -18,6 +18,9 @@ const StagedFiles = StagingFolder + "/data"
 // MigratedStatus ends the step "dump" if the catalog has changed under rows that it has written.
 const MigratedStatus = 76
 
+// OutdatedStatus ends that step, with nothing written, if the catalog has changed as each attempt began.
+const OutdatedStatus = 75
+
 // Where the cluster listens that a restore fills, and the one in which a backup is tried.
 const restoringPort, trialPort = 25432, 25433
 
@@ -32,7 +35,7 @@ func (p Programs) BackupStep(step ...string) Service {
 	env := baseEnv()
 	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+SystemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
-	env["PGSSLMODE"] = "disable"
+	env["PGSSLMODE"], env["PGGSSENCMODE"] = "disable", "disable"
 	env["CATALOG_VERSIONS"], env["COMPARISONS"] = catalogVersions, pgdump.ListComparisons
 	return Service{
 		User:   "app",

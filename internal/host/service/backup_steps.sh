@@ -28,7 +28,10 @@ dump_needs() {
 }
 
 BEGIN='BEGIN ISOLATION LEVEL REPEATABLE READ'
-OUTDATED=75
+BEGIN_WITH_LOCKS="SELECT coalesce('LOCK ' || string_agg('ONLY ' || oid::regclass, ', ' ORDER BY oid) || ' IN ACCESS SHARE MODE', '') AS locks FROM pg_class
+	WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') \\gset
+	$BEGIN; :locks"
+OUTDATED=75 # service.OutdatedStatus
 MIGRATED=76 # service.MigratedStatus
 # Changes with whatever check_generated has found to be right.
 GENERATORS="WITH generated AS (SELECT oid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's')
@@ -52,13 +55,16 @@ changed_since_snapshot() {
 # pg_dump's snapshot covers the rows that it selects. But names are looked up, and definitions and values printed, by the
 # present catalog; and a table that is rewritten before pg_dump locks it looks empty. So the catalog must not have moved on.
 # pg_dump writes nothing until it has its locks and all definitions, and up to then the dump can begin again.
+# Given the port of a shared session, it locks the tables before the snapshot. In a session of its own, pg_dump would then queue behind whoever waits for those locks.
 dump_as() (
 	generators=$(ask --command "$GENERATORS") && (check_generated "$PGPORT") || exit
-	coproc ask
-	echo "$BEGIN; SELECT pg_export_snapshot();" >&"${COPROC[1]}"
+	coproc ask --username="$1" --port="${2:-$PGPORT}"
+	if [ -n "$2" ]; then begin=$BEGIN_WITH_LOCKS; else begin=$BEGIN; fi
+	echo "$begin; SELECT pg_export_snapshot();" >&"${COPROC[1]}"
 	read -r snapshot <&"${COPROC[0]}" || exit
+	if [ -n "$2" ]; then source=--port=$2; else source=--snapshot=$snapshot; fi
 	status=0
-	pg_dump --format=custom --no-owner --no-acl --username="$1" --snapshot="$snapshot" | {
+	pg_dump --format=custom --no-owner --no-acl --username="$1" "$source" | {
 		read -rN1 first
 		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
 		comparisons=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COMPARISONS") || exit
@@ -80,15 +86,14 @@ dump() {
 	pg_dump --version | grep -q ") $((version / 10000))[^0-9]" || PATH=/usr/lib/postgresql/$((version / 10000))/bin:$PATH
 	for _ in $(seq "$1"); do
 		status=0
-		dump_as "$role" 2>complaints || status=$?
+		dump_as "$role" "${2:-}" 2>complaints || status=$?
 		if [ "$status" != "$OUTDATED" ]; then
 			cat complaints >&2
 			return "$status"
 		fi
 	done
 	cat complaints >&2
-	echo "a table or another definition was changed just as the dump began, $1 times in a row: try again when that has ended" >&2
-	return 1
+	return "$OUTDATED"
 }
 
 # Prints the app's ALTER ROLE and ALTER DATABASE settings, as a list of pgdump.Setting.

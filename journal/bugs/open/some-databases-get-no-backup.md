@@ -1,21 +1,19 @@
-# A database gets no backup if it has `CONNECTION LIMIT 0`, truncates a table without pause, or indexes a function that needs a search path which only its sessions set.
+# A database gets no backup if it has `CONNECTION LIMIT 0`, or if a generated column or an ambiguous name needs a search path that only its sessions set.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
-**Found by** testers of backups, models. All three were reproduced.
+**Found by** testers of backups, models.
 
-**How it showed.** The backup fails, and says why. Nothing is lost.
+**How it showed.** The backup failed, and said why. Nothing was lost. It also failed for a table that was truncated without pause, and for any index whose function needed such a path.
 
-**Cause.** Only a superuser passes a database's limit, and a login for one could be used by the app too. `pg_dump` takes its snapshot before its locks, so a table that is truncated in between looks empty. A dump does not record a session's path.
+**Causes.** Only a superuser passes a database's limit. `pg_dump` takes its snapshot before its locks, so a table that is truncated in between looks empty. A dump does not record a session's path.
 
-**Not attempted in code.** These ways were weighed:
+**Fixed: truncation.** After five attempts the dump locks the tables first. Locks in a second session would hang it: `pg_dump` queues behind the `TRUNCATE` that waits for them. So the node hands `pg_dump` the very session that has the locks.
 
-| Way | Why not |
-|---|---|
-| Lift the limit for the dump | It lets in what the owner has shut out, and for good after a crash |
-| Pause the app until `pg_dump` has its locks | A paused session may hold one of them, and tunnels are not paused |
-| Try each schema on the path | It may find another function of that name, and save a wrong index |
+**Fixed: an index's path.** An index that lacks a name is built again with the other schemas on the path, but for any that shares a name with another. There the wrong one might be found, so the backup still fails. `ALTER FUNCTION ... SET search_path` cures that.
 
-**Meanwhile.** Raise the limit, use `DELETE`, or give the function its path with `ALTER FUNCTION ... SET search_path`.
+**Left: the limit.** A superuser's login could be used by the app too. Lifting the limit lets in what the owner has shut out, and for good after a crash.
 
-**Test.** `TestDatabasesThatGetNoBackup` in `internal/host`, expected to fail.
+**Cost.** The rows of such a dump pass through the node twice.
+
+**Tests** in `internal/host`: `TestATableThatIsTruncatedWithoutPauseIsDumpedWithItsRows`, `TestAnIndexThatNeedsItsSessionsPathRestoresUnlessItsNamesAreInDoubt`, and `TestADatabaseThatAllowsNoConnectionIsBackedUp`, which is expected to fail.

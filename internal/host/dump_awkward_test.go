@@ -1,0 +1,65 @@
+package host
+
+import (
+	"bytes"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
+)
+
+func TestATableThatIsTruncatedWithoutPauseIsDumpedWithItsRows(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	db := s.database()
+	_, err := db.Exec(s.context(), `CREATE TABLE "a 'b' :c \ d" (); CREATE TABLE t AS SELECT 'always'`)
+	require.NoError(t, err)
+	var dumped atomic.Bool
+	var dump bytes.Buffer
+	go func() {
+		defer dumped.Store(true)
+		_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	}()
+	for !dumped.Load() {
+		_, err := db.Exec(s.context(), `DO $$ BEGIN FOR i IN 1..20 LOOP TRUNCATE t; INSERT INTO t VALUES ('always'); PERFORM pg_sleep(0.02); COMMIT; END LOOP; END $$`)
+		require.NoError(t, err)
+	}
+	require.NoError(t, err)
+	require.Contains(t, rowsOf(t, &dump), "FROM stdin;\nalways\n\\.")
+}
+
+func TestAnIndexThatNeedsItsSessionsPathRestoresUnlessItsNamesAreInDoubt(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE SCHEMA lib; SET search_path = public, lib;
+		CREATE FUNCTION lib.fold(text) RETURNS text IMMUTABLE RETURN lower($1);
+		CREATE FUNCTION slug(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN fold($1); END';
+		CREATE TABLE t AS SELECT 'A' AS word; CREATE UNIQUE INDEX ON t (slug(word))`)
+	require.NoError(t, err)
+	var dump bytes.Buffer
+	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	_, err = s.database().Exec(s.context(), "SET search_path = public, lib; INSERT INTO t VALUES ('a')")
+	require.ErrorContains(t, err, "duplicate key")
+
+	_, err = s.database().Exec(s.context(), "CREATE SCHEMA another; CREATE FUNCTION another.fold(text) RETURNS text IMMUTABLE RETURN upper($1)")
+	require.NoError(t, err)
+	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	require.ErrorContains(t, err, "does not exist")
+}
+
+func TestADatabaseThatAllowsNoConnectionIsBackedUp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), "ALTER DATABASE app CONNECTION LIMIT 0")
+	require.NoError(t, err)
+	if _, err = s.DumpDatabase(s.context(), io.Discard, io.Discard); err != nil {
+		require.ErrorContains(t, err, "too many connections")
+	}
+	known.Bug(t, "some-databases-get-no-backup", func(t known.T) { assert.NoError(t, err) })
+}
