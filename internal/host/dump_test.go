@@ -111,7 +111,7 @@ func rowsOf(t *testing.T, dump io.Reader) string {
 
 func TestADumpThatCouldNotBeTriedSaysSo(t *testing.T) {
 	t.Parallel()
-	s := puppetStack(t, Options{})
+	s := puppetStack(t, Options{TrialMemoryBytes: 1 << 20})
 	about, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
 	require.NoError(t, err)
 	require.False(t, about.Untried)
@@ -123,10 +123,33 @@ func TestADumpThatCouldNotBeTriedSaysSo(t *testing.T) {
 	require.True(t, about.Untried)
 }
 
+func TestADumpIsTriedInMemoryIfTheDiskHasNoRoom(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{TrialMemoryBytes: 48 << 20})
+	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
+	require.NoError(t, os.MkdirAll(trials, 0o700))
+	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1m"))
+	defer func() { require.NoError(t, unix.Unmount(trials, unix.MNT_DETACH)) }()
+	dumpAfter := func(sql string) (untried bool, _ error) {
+		_, err := s.database().Exec(s.context(), sql)
+		require.NoError(t, err)
+		about, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
+		return about.Untried, err
+	}
+	untried, err := dumpAfter("CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE t AS SELECT generate_series(1, 2) n; CREATE UNIQUE INDEX ON t (f(n))")
+	require.NoError(t, err)
+	require.False(t, untried)
+	_, err = dumpAfter("CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1 / 9")
+	require.ErrorIs(t, err, errWouldNotRestore)
+	untried, err = dumpAfter("DROP TABLE t; CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 30000)")
+	require.NoError(t, err)
+	require.True(t, untried)
+}
+
 func TestATrialLeavesRoomForTheLargestVolumeThatHasAny(t *testing.T) {
 	t.Parallel()
 	var neighbour atomic.Int64
-	s := puppetStack(t, Options{VolumeSizes: func() []int64 { return []int64{1 << 20, neighbour.Load()} }})
+	s := puppetStack(t, Options{TrialMemoryBytes: 1 << 20, VolumeSizes: func() []int64 { return []int64{1 << 20, neighbour.Load()} }})
 	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
 	require.NoError(t, os.MkdirAll(trials, 0o700))
 	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1g"))

@@ -65,6 +65,8 @@ type Options struct {
 	OnPrepared func(dir string)
 	// VolumeSizes returns those of the volumes that have a replica on this node. It may be nil.
 	VolumeSizes func() []int64
+	// TrialMemoryBytes replaces trialMemoryBytes, in tests.
+	TrialMemoryBytes int64
 	// EagerRestore loads whole images before a part runs, for comparison.
 	EagerRestore bool
 	// TraceDir, if set, gets a trace of each wake, in STACK/PART. Such wakes read nothing ahead.

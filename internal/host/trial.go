@@ -12,6 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/pgdump"
@@ -29,6 +32,9 @@ const trialsFolder = "trials"
 // A trial leaves as much of the node's disk free as it holds itself, within these bounds. A volume counts
 // as full once less is free than it holds, so a trial also leaves that much, and the lower bound on top.
 const leastLeftBytes, mostLeftBytes = 256 << 20, 8 << 30
+
+// trialMemoryBytes is the memory that a trial gets in place of a disk that cannot spare as much.
+const trialMemoryBytes = 512 << 20
 
 var (
 	errNoRoomToTry     = errors.New("there is no room to try this backup out")
@@ -98,20 +104,59 @@ func (d *headedDump) Write(p []byte) (int, error) {
 	return taken + passed, err
 }
 
-func (in *Instance) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) (err error) {
+func (in *Instance) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) error {
 	trials := filepath.Join(in.host.opts.Dir, trialsFolder)
 	if os.MkdirAll(trials, 0o700) != nil {
-		return errNoRoomToTry
-	}
-	largestBytes := in.host.largestGrowingVolume(trials)
-	hasRoom := func(heldBytes int64) bool { return in.hasRoomToTry(trials, heldBytes, largestBytes) }
-	if !hasRoom(0) {
 		return errNoRoomToTry
 	}
 	major, err := in.askStep(ctx, app.DB, "major_version")
 	if err != nil {
 		return err
 	}
+	try := func(ctx context.Context, attach func(*sandbox.Cell) error) error {
+		server, err := in.newProcess(program{Service: in.host.opts.Programs.TrialPostgres(major), source: "backup"}, nil)
+		if err != nil {
+			return err
+		}
+		defer server.close()
+		server.trustExtensions()
+		if err := errors.Join(attach(server.cell), server.offerPrepared(ctx)); err != nil {
+			return err
+		}
+		if err := in.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
+			return err
+		}
+		return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))
+	}
+	largestBytes, memoryBytes := in.host.largestGrowingVolume(trials), min(cmp.Or(in.host.opts.TrialMemoryBytes, trialMemoryBytes), in.mostTrialBytes())
+	if !in.hasRoomToTry(trials, memoryBytes, largestBytes+memoryBytes) {
+		return tryInMemory(ctx, memoryBytes, try)
+	}
+	return in.tryOnDisk(ctx, trials, largestBytes, try)
+}
+
+// trial loads a dump into a cell, once attach has given that a folder for it.
+type trial func(ctx context.Context, attach func(*sandbox.Cell) error) error
+
+func tryInMemory(ctx context.Context, sizeBytes int64, try trial) error {
+	var memory *os.File
+	err := try(ctx, func(cell *sandbox.Cell) (err error) {
+		memory, err = cell.AttachMemory(sandbox.DataDir, sizeBytes)
+		return err
+	})
+	if memory == nil {
+		return err
+	}
+	defer memory.Close()
+	var space unix.Statfs_t
+	// A server that has stopped for lack of room cannot say so, and one that can has removed the statement's files.
+	if err != nil && (strings.Contains(err.Error(), "No space left") || unix.Fstatfs(int(memory.Fd()), &space) == nil && (space.Bfree < space.Blocks/8 || space.Ffree == 0)) {
+		return errNoRoomToTry
+	}
+	return err
+}
+
+func (in *Instance) tryOnDisk(ctx context.Context, trials string, largestBytes int64, try trial) error {
 	dir, err := os.MkdirTemp(trials, "")
 	if err != nil {
 		return err
@@ -121,32 +166,21 @@ func (in *Instance) tryDump(ctx context.Context, dump *bufio.Reader, settings []
 	defer stop(nil)
 	go func() {
 		for wait.For(ctx, measureEvery) {
-			if taken, err := folderBytes(dir); err != nil || !hasRoom(taken) {
+			if taken, err := folderBytes(dir); err != nil || !in.hasRoomToTry(trials, taken, largestBytes) {
 				break
 			}
 		}
 		stop(errNoRoomToTry)
 	}()
-	defer func() {
-		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
-		} else if err != nil && !hasRoom(0) {
-			err = errNoRoomToTry
-		}
-	}()
-	server, err := in.newProcess(program{Service: in.host.opts.Programs.TrialPostgres(major), source: "backup"}, nil)
-	if err != nil {
-		return err
+	err = try(ctx, func(cell *sandbox.Cell) error {
+		return errors.Join(os.Chown(dir, in.uid, in.uid), cell.Attach(dir, sandbox.DataDir, true))
+	})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil && !in.hasRoomToTry(trials, 0, largestBytes) {
+		return errNoRoomToTry
 	}
-	defer server.close()
-	server.trustExtensions()
-	if err := errors.Join(os.Chown(dir, in.uid, in.uid), server.cell.Attach(dir, sandbox.DataDir, true), server.offerPrepared(ctx)); err != nil {
-		return err
-	}
-	if err := in.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
-		return err
-	}
-	return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))
+	return err
 }
 
 // largestGrowingVolume leaves out those that the disk has made full already: a trial takes nothing from them.
@@ -163,11 +197,14 @@ func (h *Host) largestGrowingVolume(dir string) (largestBytes int64) {
 	return largestBytes
 }
 
-func (in *Instance) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {
+func (in *Instance) mostTrialBytes() int64 {
 	in.mu.Lock()
-	limit := cmp.Or(in.release.Limits.DiskBytes, app.DefaultDiskBytes)
-	in.mu.Unlock()
+	defer in.mu.Unlock()
+	return RestoreRoom * cmp.Or(in.release.Limits.DiskBytes, app.DefaultDiskBytes)
+}
+
+func (in *Instance) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {
 	free, err := statefile.FreeBytes(dir)
-	return heldBytes <= RestoreRoom*limit && err == nil &&
+	return heldBytes <= in.mostTrialBytes() && err == nil &&
 		free >= max(min(heldBytes, mostLeftBytes), min(volumeBytes, mostLeftBytes)+leastLeftBytes)
 }

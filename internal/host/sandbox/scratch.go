@@ -2,6 +2,8 @@ package sandbox
 
 import (
 	"errors"
+	"os"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,7 +12,7 @@ import (
 // a wake gave one the number that the other had, a program would take one file for another.
 func (r *root) mountScratch() error {
 	for byParity := map[uint32]string{0: TempDir, 1: "/dev/shm"}; len(byParity) > 0; {
-		mount, err := newScratch()
+		mount, err := newScratch(1 << 30)
 		if err != nil {
 			return err
 		}
@@ -30,17 +32,29 @@ func (r *root) mountScratch() error {
 }
 
 // newScratch returns a bounded tmpfs that is attached nowhere yet. Its pages also count as the cell's memory.
-func newScratch() (int, error) {
+func newScratch(sizeBytes int64) (int, error) {
 	config, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return -1, err
 	}
 	defer unix.Close(config)
-	for option, value := range map[string]string{"source": "tmpfs", "mode": "1777", "size": "1g", "nr_inodes": "65536"} {
+	for option, value := range map[string]string{"source": "tmpfs", "mode": "1777", "size": strconv.FormatInt(sizeBytes, 10), "nr_inodes": "65536"} {
 		err = errors.Join(err, unix.FsconfigSetString(config, option, value))
 	}
 	if err := errors.Join(err, unix.FsconfigCreate(config)); err != nil {
 		return -1, err
 	}
 	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
+}
+
+// AttachMemory shows an empty tmpfs at path. That lasts until the cell has ended, and the folder that it returns is closed.
+func (c *Cell) AttachMemory(path string, sizeBytes int64) (*os.File, error) {
+	mount, err := newScratch(sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.attach(path, func() (int, error) { return unix.FcntlInt(uintptr(mount), unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return nil, errors.Join(err, unix.Close(mount))
+	}
+	return os.NewFile(uintptr(mount), path), nil
 }

@@ -25,7 +25,7 @@ func TestTheTemporaryFoldersNeverGetEachOthersDeviceNumber(t *testing.T) {
 		require.NotEqual(t, "shm", folders[tmp.Dev])
 		require.NotEqual(t, "tmp", folders[shm.Dev])
 		folders[tmp.Dev], folders[shm.Dev] = "tmp", "shm"
-		other, err := newScratch() // takes the lowest free number
+		other, err := newScratch(1 << 20) // takes the lowest free number
 		require.NoError(t, err)
 		defer unix.Close(other)
 	}

@@ -15,4 +15,4 @@ The same trial used the node's newest PostgreSQL, and so failed beside a later v
 **Tests.** `TestATrialLeavesRoomForTheLargestVolumeThatHasAny` in `internal/host`, and `TestRestoreInPlaceBesideALaterPostgres` in `test/ops`.
 
 **The first fix went too far.** The next tester found that one large app made every backup on its node fail, though its volume was full already and had nothing to lose. Such volumes no longer count.
-[Some backups still fail](../open/crowded-node-fails-backups.md).
+[That failed some backups](crowded-node-fails-backups.md).
