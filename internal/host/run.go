@@ -35,7 +35,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 		spec.Starting()
 	}
 	defer in.endBackOff()
-	program := appProgram(in.host.opts.Programs.Command(in.withHome(spec.Release), spec.Argv), "run", spec.Release, spec.BundleDir)
+	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
 	program.yieldsFiles = in.isAheadOfApp(spec.Release) && !spec.Release.Overlap
 	program.isCandidate = in.isOnTrial(spec.Release)
 	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)

@@ -26,6 +26,10 @@ func aRefreshedPageLastsAsLongAsItsBuild(t *testing.T, c *harness.Cluster, name 
 	require.Equal(t, "built", c.Get(c.Nodes[0], name, "/").Body)
 	c.Get(c.Nodes[0], name, "/refresh")
 	c.Eventually("the first build's pages have gone", func() bool { return inData(c, name, "ls .next-pages | wc -l") == "1" })
+
+	shellIn(t, dir, "mkdir -p server node_modules/next; touch node_modules/next/index.js; mv .next server/build; sed -i s,.next,server/build, web.js")
+	c.Deploy(name, dir)
+	require.Equal(t, "refreshed", c.Get(c.Nodes[0], name, "/refresh").Body, "with the build in another folder")
 }
 
 // The relay shows the same certificate at another port.
@@ -40,4 +44,6 @@ func nodeTrustsOnlyItsOwnDatabase(t *testing.T, c *harness.Cluster, name string)
 		}).listen(process.env.PORT)`}))
 	require.Equal(t, "trusted", c.GetPatiently(c.Live(), name, "/5432").Body)
 	require.Equal(t, "DEPTH_ZERO_SELF_SIGNED_CERT", c.Get(c.Nodes[0], name, "/5555").Body)
+	require.Equal(t, "trusted", inData(c, name, `node -e 'const socket = require("net").connect(5432, "127.0.0.1"); socket.write("0000000804d2162f", "hex")
+		socket.once("data", () => require("tls").connect({socket}, () => { console.log("trusted"); process.exit() }))'`))
 }

@@ -89,3 +89,16 @@ func TestAShortageIsNoMissingPage(t *testing.T) {
 	}
 	require.Equal(t, map[int]bool{200: true, 503: true}, seen)
 }
+
+func TestAFileThatNamesItsEncodingIsNotOverruled(t *testing.T) {
+	for _, c := range [][3]string{
+		{"a.html", `<META http-equiv="Content-Type" content="text/html; charset=windows-1252">`, "text/html"},
+		{"a.html", `<meta charset="UTF-8">`, "text/html; charset=utf-8"},
+		{"a.html", `<p>charset=latin1`, "text/html; charset=utf-8"},
+		{"a.xml", `<?xml version="1.0" encoding="ISO-8859-1"?>`, "text/xml"},
+		{"a.css", `@charset "shift_jis";`, "text/css"},
+		{"a.txt", `<meta charset="latin1">`, "text/plain; charset=utf-8"},
+	} {
+		require.Equal(t, c[2], typeOf(c[0], strings.NewReader(c[1])), c[1])
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"regexp"
 	"strings"
 )
 
@@ -28,11 +29,28 @@ var types = map[string]string{
 	".pptx": "application/vnd.openxmlformats-officedocument.presentationml.presentation",
 }
 
+// ownEncodings match where a file of each type names its encoding, which the header would overrule.
+var ownEncodings = map[string]*regexp.Regexp{
+	"text/html" + inUTF8: regexp.MustCompile(`(?i)<meta\s[^>]*charset\s*=\s*["']?([\w-]+)["'\s/>;]`),
+	"text/xml" + inUTF8:  regexp.MustCompile(`^<\?xml[^>]*encoding=["']([\w-]+)`),
+	"text/css" + inUTF8:  regexp.MustCompile(`^@charset "([\w-]+)`),
+}
+
 func typeOf(name string, content io.ReaderAt) string {
-	if known, ok := types[strings.ToLower(path.Ext(name))]; ok {
-		return known
+	known, ok := types[strings.ToLower(path.Ext(name))]
+	if !ok {
+		return http.DetectContentType(headOf(content))
 	}
-	head := make([]byte, 512)
+	if pattern := ownEncodings[known]; pattern != nil {
+		if named := pattern.FindSubmatch(headOf(content)); named != nil && !strings.EqualFold(string(named[1]), "utf-8") {
+			return strings.TrimSuffix(known, inUTF8)
+		}
+	}
+	return known
+}
+
+func headOf(content io.ReaderAt) []byte {
+	head := make([]byte, 1024)
 	n, _ := content.ReadAt(head, 0) // serving it meets the same error
-	return http.DetectContentType(head[:n])
+	return head[:n]
 }

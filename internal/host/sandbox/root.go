@@ -39,6 +39,9 @@ var (
 	// ownDirs are filled by the sandbox, whatever the root comes from.
 	ownDirs = []string{"/dev", "/proc", runDir, "/sys", DataDir, TempDir}
 
+	// tempLinks lead to TempDir. The system's programs expect to write there.
+	tempLinks = []string{"/var/tmp", "/var/lib/php/sessions"}
+
 	// devices maps names to major and minor numbers.
 	devices = map[string][2]uint32{"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0}}
 )
@@ -130,11 +133,13 @@ func (r *root) addDevices() {
 // showSystem fills the root from this machine.
 func (r *root) showSystem(shared, hidden []string, links map[string]string) {
 	r.mkdir(AppDir)
-	r.mkdir("/var")
 	r.mkdir(etcDir)
 	r.tmpfs(etcDir, 0, "mode=755")
 	r.tmpfs(TempDir, unix.MS_RDONLY, "") // the empty layer of a view's overlays
-	r.symlink(TempDir, "/var/tmp")
+	for _, link := range tempLinks {
+		r.mkdir(filepath.Dir(link))
+		r.symlink(TempDir, link)
+	}
 	for _, dir := range systemDirs {
 		r.show(dir, dir)
 	}
@@ -170,8 +175,10 @@ func (r *root) share(dir string) {
 		if dir == "/" || dir == "/var" || within(dir, AppDir) || within(dir, ownDirs...) {
 			return errors.New("the sandbox uses that path itself: move the folder, for example under /opt")
 		}
-		if within(dir, "/var/tmp") {
-			_ = os.Remove(r.dir + "/var/tmp") // the link, unless an earlier folder replaced it
+		for _, link := range tempLinks {
+			if within(dir, link) {
+				_ = os.Remove(r.dir + link) // unless an earlier folder has replaced it
+			}
 		}
 		info, err := os.Stat(dir)
 		if r.mkdir(filepath.Dir(dir)); err == nil && !info.IsDir() {

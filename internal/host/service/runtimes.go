@@ -66,3 +66,14 @@ func withRuntimeOptions(release app.Release) app.Release {
 	release.Env = env
 	return release
 }
+
+// WithNodeShim lets a command reach the database as its server does.
+func WithNodeShim(release app.Release, argv []string) app.Release {
+	if own := cmp.Or(release.Env["NODE_OPTIONS"], release.ImageEnv["NODE_OPTIONS"]); takesNodeShim(own, argv) {
+		env := map[string]string{}
+		maps.Copy(env, release.Env)
+		env["NODE_OPTIONS"] = strings.TrimSpace(own + " " + requireNodeShim)
+		release.Env = env
+	}
+	return release
+}

@@ -41,8 +41,8 @@ func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
 	if term.IsTerminal(int(os.Stdout.Fd())) { // a file must read back as it was
 		text = printable(text)
 	}
-	fmt.Print(text)
-	return nil
+	_, err = fmt.Print(text)
+	return err
 }
 
 type envSetVerb struct {

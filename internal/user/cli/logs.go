@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 
 	"tidewell/internal/user/client"
 )
@@ -16,16 +18,23 @@ type logsVerb struct {
 }
 
 func (v *logsVerb) Run(ctx context.Context, api *client.Client) error {
-	err := api.Logs(ctx, v.App.Name, v.Lines, v.Follow, func(line client.LogLine) {
-		if v.Format.JSON {
-			encoded, _ := json.Marshal(line) // strings and a time always encode
-			fmt.Println(string(encoded))
-		} else {
-			fmt.Printf("%s %-5s %s\n", line.Time.UTC().Format("2006-01-02T15:04:05.000Z"), line.Source, printable(line.Text))
+	printing, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	err := api.Logs(printing, v.App.Name, v.Lines, v.Follow, func(line client.LogLine) {
+		if err := v.print(line); err != nil {
+			fail(err)
 		}
 	})
 	if v.Follow && ctx.Err() != nil {
 		return nil
 	}
+	return cmp.Or(context.Cause(printing), err)
+}
+
+func (v *logsVerb) print(line client.LogLine) error {
+	if v.Format.JSON {
+		return json.NewEncoder(os.Stdout).Encode(line)
+	}
+	_, err := fmt.Printf("%s %-5s %s\n", line.Time.UTC().Format("2006-01-02T15:04:05.000Z"), line.Source, printable(line.Text))
 	return err
 }

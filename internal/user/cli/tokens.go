@@ -26,7 +26,7 @@ type tokensCreateVerb struct {
 func (v *tokensCreateVerb) Run(ctx context.Context, api *client.Client) error {
 	secret, err := api.CreateToken(ctx, token.Grant{Name: v.Name, Apps: append([]string{}, v.App...), Metrics: v.Metrics})
 	if err == nil {
-		fmt.Println(secret)
+		_, err = fmt.Println(secret)
 	}
 	return err
 }

@@ -118,7 +118,14 @@ func (f *folder) detect(given Given) (App, error) {
 		return f.withProcfile(present, version, given)
 	}
 	for _, l := range present {
-		if found := f.planFor(l, version, given); found.Web != "" || found.Static != "" {
+		found := f.planFor(l, version, given)
+		if found.Static != "" {
+			if name := f.serverSourceAmongAssets(); name != "" {
+				return App{}, fmt.Errorf(`the site's build would publish %s, which may be a server's source: remove it, create a Procfile, `+
+					`or add static = %q to tidewell.toml to publish it`, filepath.Join(f.dir, name), found.Plan.Publish[0])
+			}
+		}
+		if found.Web != "" || found.Static != "" {
 			return found, nil
 		}
 	}

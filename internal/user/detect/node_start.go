@@ -86,7 +86,7 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 	case builds && builder == 0:
 		site(siteBuilders[builder])
 		followStaticAdapter(f, found)
-	case builds && builder >= 0 && !p.uses(nodeServers...):
+	case builds && builder >= 0 && !p.uses(nodeServers...) && !f.startsServerByDefault(p):
 		site(siteBuilders[builder])
 	case f.first("index.html") != "" && !f.hasServer():
 		if builds {

@@ -53,6 +53,11 @@ func planDjango(f *folder, found *App, manage string) (server pythonServer) {
 	if module := cmp.Or(find(`WSGI_APPLICATION\s*=\s*["']([\w.]+)\.application`, settings), moduleOf(dir, f.glob(path.Join(dir, "*/wsgi.py"))...)); module != "" {
 		server = wsgi("--chdir " + quoted(dir) + " " + quoted(module))
 		server.framework = "Django"
+		const variable = "DJANGO_SETTINGS_MODULE"
+		defaultIn := func(file string) string { return find(variable+`["']\s*(?:,|\]\s*=)\s*["']([\w.]+)["']`, f.code(file)) }
+		if served := defaultIn(path.Join(dir, strings.ReplaceAll(module, ".", "/")+".py")); served != "" && served != defaultIn(manage) {
+			found.Env = merged(found.Env, map[string]string{variable: served})
+		}
 	}
 	if media := find(`(?m)^MEDIA_ROOT\s*=\s*(?:BASE_DIR\s*/|os\.path\.join\(BASE_DIR,)\s*["'](\w[\w/-]*)["']\)?\s*$`, settings); media != "" {
 		found.Persist = []string{path.Join(dir, media)}
@@ -95,11 +100,11 @@ func findPythonApp(f *folder) pythonServer {
 			break
 		}
 		source, module := f.code(file), quoted(moduleOf(".", file))
-		if object := madeBy(asyncMakers, source); object != "" && factory == "" {
-			return asgi(module + ":" + object)
-		} else if object := madeBy(`Flask|Bottle`, source); object != "" && factory == "" {
-			return wsgi(module + ":" + object)
-		} else if object := madeBy(`create_app`, source); object != "" && (!isAsync || factory != "") {
+		if object := f.madeBy(asyncMakers, file); object != "" && factory == "" {
+			return asgi(f.completed(file, object))
+		} else if object := f.madeBy(`Flask|Bottle`, file); object != "" && factory == "" {
+			return wsgi(f.completed(file, object))
+		} else if object := f.madeBy(`create_app`, file); object != "" && (!isAsync || factory != "") {
 			return wsgi(module + ":" + object)
 		} else if matches(`(?m)^def create_app\(`, source) && strings.Contains(source, "Flask(") {
 			factory = cmp.Or(factory, file)
@@ -118,15 +123,46 @@ func findPythonApp(f *folder) pythonServer {
 	return wsgi(quoted(moduleOf(".", factory) + ":create_app()"))
 }
 
-// madeBy returns the module's first variable that is set by a call of one of the makers, or "".
-func madeBy(makers, source string) string {
-	return find(`(?m)^(\w+)\s*(?::\s*[\w.]+\s*)?=\s*(?:\w+\.)?(?:`+makers+`)\(`, source)
+// madeBy returns the file's variable that is set by a call of one of the makers, or "". Of several it takes the one that Flask would.
+func (f *folder) madeBy(makers, file string) string {
+	var names []string
+	for _, match := range regexp.MustCompile(`(?m)^(\w+)\s*(?::\s*[\w.]+\s*)?=\s*(?:\w+\.)?(?:`+makers+`)\(`).FindAllStringSubmatch(f.code(file), -1) {
+		names = append(names, match[1])
+	}
+	for _, usual := range []string{"app", "application"} {
+		if slices.Contains(names, usual) {
+			return usual
+		}
+	}
+	if names = slices.Compact(names); len(names) > 1 {
+		f.fail(file, fmt.Errorf("it makes the apps %s: call the one to serve app, or start it in a Procfile", strings.Join(names, " and ")))
+		return ""
+	}
+	return strings.Join(names, "")
+}
+
+// completed names a file's app through the script that imports it, and may add its pages, unless importing that would start a server.
+func (f *folder) completed(file, object string) string {
+	module := moduleOf(".", file)
+	for _, script := range f.glob("main.py", "run.py", "server.py", "app.py", "application.py") {
+		source := runAtImport(f.code(script))
+		imports := `(?m)^from\s+` + regexp.QuoteMeta(module) + `\s+import\s*(\([^)]*|[^(\n]*)\b` + object + `\s*([,)]|$)`
+		if name := moduleOf(".", script); matches(imports, source) && !matches(`\b(run|serve|main|start)\w*\(`, source) && f.first(name+"/__init__.py") == "" {
+			return name + ":" + object
+		}
+	}
+	return quoted(module) + ":" + object
+}
+
+// runAtImport cuts a module down to what importing it runs.
+func runAtImport(source string) string {
+	source, _, _ = strings.Cut(source, "\nif __name__ ==")
+	return pythonFunction.ReplaceAllString(source, "")
 }
 
 // exportedApp returns the name that servers look for, if the module sets or imports it.
 func exportedApp(source string) string {
-	source, _, _ = strings.Cut(source, "\nif __name__ ==")
-	source = pythonFunction.ReplaceAllString(source, "")
+	source = runAtImport(source)
 	for _, name := range []string{"application", "app"} {
 		if matches(`(?m)^\s*(\w+\s*=\s*)*`+name+`\s*(:[^=\n]+)?=[^=]|^\s*from\s+\S+\s+import\s*(\([^)]*|[^(\n]*)\b`+name+`\s*([,)]|$)`, source) {
 			return name

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"io/fs"
 	"path"
 	"regexp"
@@ -24,25 +25,46 @@ var (
 
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
 // All that would be is searched, and the top.
-func (f *folder) hasServer() (found bool) {
+func (f *folder) hasServer() bool {
 	p, isWhole := readPackage(f), f.first("index.html") != ""
 	site, main := f.siteFolder(), path.Clean(p.Main)
 	namesProgram := scriptName.MatchString(main) && main != "index.js" && f.first(main) != "" // npm init writes index.js, whatever there is
 	if p.uses(nodeServers...) || isWhole && namesProgram || len(f.glob("*/*.php")) > 0 {
 		return true
 	}
-	isForBrowsers := func(name string) bool {
-		return strings.Contains(path.Base(name), ".min.") || !isWhole && app.Within(name, site)
+	isForBrowsers := func(name string) bool { return !isWhole && app.Within(name, site) }
+	return f.serverSource(".", func(dir string) bool { return isWhole || app.Within(dir, site) }, isForBrowsers) != ""
+}
+
+// serverSourceAmongAssets returns a file of a server's that a site's build would copy as it is, or "".
+func (f *folder) serverSourceAmongAssets() string {
+	all := func(string) bool { return true }
+	return cmp.Or(f.serverSource("public", all, all), f.serverSource("static", all, all))
+}
+
+// startsServerByDefault reports whether the script that npm or node runs unasked is a server.
+func (f *folder) startsServerByDefault(p packageJSON) bool {
+	names := []string{"server.js"}
+	if main := path.Clean(p.Main); scriptName.MatchString(main) && !p.uses("electron") {
+		names = append(names, main)
 	}
-	_ = fs.WalkDir(f.FS, ".", func(name string, entry fs.DirEntry, err error) error {
+	return serverScript.MatchString(f.code(f.first(names...)))
+}
+
+// serverSource returns the first file of a server's in top and the folders that it enters, or "".
+func (f *folder) serverSource(top string, enters, isForBrowsers func(name string) bool) (found string) {
+	isServerScript := func(name string) bool {
+		return scriptName.MatchString(name) && !strings.Contains(path.Base(name), ".min.") && !isForBrowsers(name) && serverScript.MatchString(f.scan(name))
+	}
+	_ = fs.WalkDir(f.FS, top, func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case err != nil || name == ".": // what cannot be read cannot be uploaded
+		case err != nil || name == top: // what cannot be read cannot be uploaded
 		case entry.IsDir():
-			if !isWhole && !app.Within(name, site) || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") {
+			if !enters(name) || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") {
 				return fs.SkipDir
 			}
-		case slices.Contains(serverFiles, entry.Name()), path.Ext(name) == ".php", scriptName.MatchString(name) && !isForBrowsers(name) && serverScript.MatchString(f.scan(name)):
-			found = true
+		case slices.Contains(serverFiles, entry.Name()), path.Ext(name) == ".php", isServerScript(name):
+			found = name
 			return fs.SkipAll
 		}
 		return nil

@@ -110,3 +110,37 @@ func TestALibraryForBrowsersThatAlsoRunsInNodeIsNoServer(t *testing.T) {
 		require.False(t, f.hasServer(), script)
 	}
 }
+
+func TestABuiltSiteIsNotPublishedInAServersPlace(t *testing.T) {
+	const vite, server = `"devDependencies": {"vite": "5"}, "scripts": {"build": "vite build"}}`, `require("node:http")`
+	expect(t, files{"index.html": "", "package.json": "{" + vite}, []expectation{
+		{files{"server.js": server}, "web=node server.js;"},
+		{files{"package.json": `{"main": "api/run.js", ` + vite, "api/run.js": server}, "web=node api/run.js;"},
+		{files{"public/api/mail.php": ""}, `static = "dist"`},
+		{files{"static/server.js": server}, `static = "dist"`},
+		{files{"src/mocks/server.js": server, "scripts/fetch.js": server, "public/lib.js": server, "requirements.txt": ""}, "static=app"},
+	})
+}
+
+func TestThePythonAppThatStartsIsTheWholeOne(t *testing.T) {
+	const guard = "if __name__ == '__main__':\n    app.run()\n"
+	expect(t, files{"requirements.txt": "flask\n", "app.py": "app = Flask(a)\n"}, []expectation{
+		{files{"app.py": "admin = Flask(a)\napp = Flask(b)\nhelp = Flask(c)\n"}, " app:app;"},
+		{files{"app.py": "api = FastAPI()\napp = FastAPI()\n"}, "$PORT app:app;"},
+		{files{"app.py": "admin = Flask(a)\nshop = Flask(b)\n"}, "error: /app.py: it makes the apps admin and shop"},
+		{files{"main.py": "from app import app\nimport routes\n" + guard}, " main:app;"},
+		{files{"run.py": "from app import db, app\napp.register_blueprint(pages)\n"}, " run:app;"},
+		{files{"run.py": "from app import app\napp.run()\n"}, " app:app;"},
+		{files{"main.py": "from tasks import app\n"}, " app:app;"},
+	})
+}
+
+func TestDjangosCommandsGetTheServersSettings(t *testing.T) {
+	uses := func(module string) *fstest.MapFile {
+		return &fstest.MapFile{Data: []byte("import django\nos.environ.setdefault(\n'DJANGO_SETTINGS_MODULE', '" + module + "')\n")}
+	}
+	f := &folder{FS: fstest.MapFS{"requirements.txt": {}, "manage.py": uses("s.local"), "s/wsgi.py": uses("s.live")}}
+	found, err := f.detect(Given{})
+	require.NoError(t, err)
+	require.Equal(t, "s.live", found.Env["DJANGO_SETTINGS_MODULE"])
+}

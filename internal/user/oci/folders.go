@@ -31,6 +31,7 @@ func (i *Image) Volumes(notices io.Writer) (persist, scratch []string) {
 	for _, name := range slices.Sorted(maps.Keys(i.config.Volumes)) {
 		switch name = path.Join("/", name); {
 		case app.Within(name, app.DataDir):
+			_, _ = i.files.folder(name, name != app.DataDir) // as Docker makes it, unless a file is in the way
 			if i.hasAnyIn(i.files, app.DataDir) {
 				persist = append(persist, app.DataDir)
 			}

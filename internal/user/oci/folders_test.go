@@ -52,3 +52,14 @@ func TestAHomeCountsOnlyIfSomethingIsInstalledThere(t *testing.T) {
 		require.Equal(t, c.want, image.Env["HOME"])
 	}
 }
+
+func TestAVolumeWithinDataIsMade(t *testing.T) {
+	image := imageOf(t, "main=code")
+	image.config.Volumes = map[string]struct{}{"/data/uploads": {}}
+	require.NoError(t, image.Flatten())
+	image.Writable, _ = image.Volumes(io.Discard)
+	require.Equal(t, []string{"/data"}, image.Writable)
+	_, err := image.files.folder("/data/uploads", false)
+	require.NoError(t, err)
+	require.NoError(t, image.Pack(io.Discard))
+}

@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/test/harness"
+)
+
+func TestSmallThingsThatUsersExpect(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 -m http.server $PORT"}), "-e", "A=1")
+	t.Run("PHP has its folder for sessions", func(t *testing.T) {
+		assert.NoError(t, c.Command("run", "shop", "--", "touch", "/var/lib/php/sessions/one").Run())
+	})
+	t.Run("output that cannot be saved fails its verb", func(t *testing.T) {
+		full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer full.Close()
+		for _, verb := range []string{"env list shop", "logs shop", "logs shop --json", "tokens create ci --metrics"} {
+			cmd, said := c.Command(strings.Fields(verb)...), &strings.Builder{}
+			cmd.Stdout, cmd.Stderr = full, said
+			assert.Error(t, cmd.Run(), verb)
+			assert.Contains(t, said.String(), "no space left", verb)
+		}
+	})
+}
