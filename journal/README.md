@@ -206,7 +206,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory can take over 500 ms to wake, since all of it is loaded. | open |
 | [slow-takeover](bugs/open/slow-takeover.md) | C9 | A takeover can take longer than the promised 10 s if the other replica has missed a large import, or if kept files must be fetched. | partly fixed |
 | [starved-hand-over-refuses](bugs/open/starved-hand-over-refuses.md) | C9 | On a machine that is short of processor time, a drain, a restart or `prepare-reboot` can refuse or break off requests, and boot a stack that it should have handed over. | partly fixed |
-| [stuck-disk-hangs](bugs/open/stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move. | partly fixed |
+| [stuck-disk-hangs](bugs/fixed/stuck-disk-hangs.md) | C9 | A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move. | partly fixed |
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | open |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |

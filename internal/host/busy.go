@@ -62,12 +62,21 @@ func (in *Instance) Busy(ctx context.Context) string {
 	return in.agenda(ctx, running).busy()
 }
 
-// Blockages lists the uninterruptible waits of the app's threads.
-func (in *Instance) Blockages() []sandbox.Blockage {
-	if proc := in.running()[app.Web]; proc != nil {
-		return proc.cell.Blockages()
+// Blockages lists the uninterruptible waits of the parts' threads.
+func (in *Instance) Blockages() (found []sandbox.Blockage) {
+	running := in.running()
+	for _, name := range app.Parts {
+		if running[name] == nil {
+			continue
+		}
+		for _, blockage := range running[name].cell.Blockages() {
+			if name != app.Web {
+				blockage.Store = string(name)
+			}
+			found = append(found, blockage)
+		}
 	}
-	return nil
+	return found
 }
 
 func (in *Instance) busyStarting() string {

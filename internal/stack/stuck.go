@@ -13,31 +13,46 @@ const (
 	blockageLooks = 4
 	// hangLooks leave the stack time to move first.
 	hangLooks = 7
+	// lastLooks end any wait for the disk, also one that may have a harmless cause.
+	lastLooks = 12
 )
 
 // kernelWatch is what watchKernel keeps between its looks.
 type kernelWatch struct {
 	looks   map[sandbox.Blockage]int
 	written uint64
-	longest atomic.Int32 // of the looks
+	stalled time.Duration
+	// The looks in a row at which /data had committed nothing, and at which commits had been slow.
+	quiet, slow int
+
+	longest atomic.Int32 // of the looks at a wait that would end elsewhere
+	hung    atomic.Bool
 }
 
 // watchKernel tells watchDisk of a thread of the app that hangs in the kernel. The node does not see
 // the app's reads of its release's or the system's files, and the log may be well on a disk that has one bad place.
 func (s *session) watchKernel(inUse bool) {
 	w := &s.kernel
-	earlier, longest := w.looks, 0
+	earlier, longest, lasting := w.looks, 0, 0
 	w.looks = map[sandbox.Blockage]int{}
-	if now := s.State().DataWritten; now != w.written { // a thread may wait its turn behind a long sync
-		earlier, w.written = nil, now
+	written, stalled := s.State().DataWritten, s.Tenure().Stalled()
+	if w.quiet++; written != w.written { // a thread may wait its turn behind a long sync
+		w.quiet = 1
 	}
+	if w.slow++; stalled-w.stalled < life.KernelGap*3/4 {
+		w.slow = 0
+	}
+	w.written, w.stalled = written, stalled
 	if instance := s.Running(); instance != nil && inUse {
 		for _, b := range instance.Blockages() {
 			w.looks[b] = earlier[b] + 1
-			longest = max(longest, w.looks[b])
+			if lasting = max(lasting, w.looks[b]); b.Store == "" {
+				longest = max(longest, min(w.looks[b], w.quiet))
+			}
 		}
 	}
 	w.longest.Store(int32(longest))
+	w.hung.Store(max(longest, w.slow) >= hangLooks || lasting >= lastLooks)
 }
 
 // blockedFor returns the least age of a wait that watchKernel has found, or 0.
@@ -48,5 +63,5 @@ func (s *session) blockedFor() time.Duration {
 	return 0
 }
 
-// IsHung reports whether a thread of the app has been in one wait in the kernel for half a minute.
-func (p *Pass) IsHung() bool { return p.session.kernel.longest.Load() >= hangLooks }
+// IsHung reports whether the stack has long been waiting for a disk: by one wait in the kernel, or by one slow commit after another.
+func (p *Pass) IsHung() bool { return p.session.kernel.hung.Load() }

@@ -40,7 +40,7 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | N11 | At most once, with a 502 | Limit: no proxy can know what an app did before it was lost. The needless 502 is [fixed](../bugs/fixed/sent-to-dead-home.md) |
 | N12 | A dead node gives no answer | Limit |
 | N13 | A starved node refuses late | [Known issue](../bugs/open/late-refusals.md) |
-| N14 | A forwarded request has no time limit | A limit for a slow app, whose request can no longer be refused. A [known issue](../bugs/open/stuck-disk-hangs.md) where the platform's disk is at fault |
+| N14 | A forwarded request has no time limit | A limit for a slow app, whose request can no longer be refused. A [known issue](../bugs/fixed/stuck-disk-hangs.md) where the platform's disk is at fault |
 | N15 | The wait counts from the end of a small body | Limit: until then the client sets the pace, and a refusal would blame the app for it |
 | N16 | Cuts, moves and restarts end open requests | Limit: a connection cannot move to another node |
 | N17 | "Machines that keep up" was not defined | Text: it is now. The late and silent stacks are N9 and N13 |
@@ -61,4 +61,4 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | [`refusal-time`](../bugs/open/late-refusals.md) | A node is starved of processor time. A request can then get a late 504, or a 502. |
 | [`cache-kept`, `memory-kept`](../bugs/open/starved-node-boots.md) | A node is so starved that it sends nothing for 1.5 s, and so counts as paused. Or a node with a slow disk is drained. |
 | [`planned`](../bugs/open/starved-hand-over-refuses.md) | The machine is short of processor time. That can also cost a cache. |
-| [`outcomes`](../bugs/open/stuck-disk-hangs.md) | A request waits without limit, because two or three of its stack's disks are slow. Or the database or the cache hangs in a read of a system file. Or the app hangs on a file while it writes to `/data`, or in an answer that has begun on a stack that cannot move. |
+| [`outcomes`](../bugs/fixed/stuck-disk-hangs.md) | A request waits without limit, because two or three of its stack's disks are slow. Or the database or the cache hangs in a read of a system file. Or the app hangs on a file while it writes to `/data`, or in an answer that has begun on a stack that cannot move. |

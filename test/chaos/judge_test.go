@@ -20,7 +20,7 @@ var bugsOfStarvation = map[string]string{
 	check.Sleeps:      "throttled-crowd-cannot-sleep",
 	check.Detours:     "stalled-disk-looks-like-overload",
 	check.Planned:     "starved-hand-over-refuses",
-	check.Ends:        "stuck-disk-hangs",
+	check.Ends:        "unanswered-in-chaos",
 }
 
 // judge fails the test on any violation that is not an open bug's.

@@ -20,7 +20,7 @@ var bugs = []bug{
 	{"load/starved_entry_refuses_late.py", "late-refusals.md", timed},
 	{"load/starved_home_boots.py", "starved-node-boots.md", timed},
 	{"load/storm_misses_target.py", "wake-target-missed.md", timed},
-	{"load/stuck_read_hangs_alone.py", "stuck-disk-hangs.md", quick},
+	{"load/stuck_read_hangs_alone.py", "../fixed/stuck-disk-hangs.md", fixed},
 	{"load/takeover_waits_for_follower.py", "slow-takeover.md", timed},
 	{"proxy/full_link_cuts_downloads.py", "full-link-cuts-downloads.md", slow},
 	{"proxy/h2_answer_waits_for_upload.py", "h2-answer-waits-for-upload.md", quick},

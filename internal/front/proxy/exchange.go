@@ -32,6 +32,7 @@ type exchange struct {
 	bodySpent  bool          // the entry has begun to send its body to a home
 
 	wake, timing string
+	output       output
 
 	// Once the response's body has been passed on.
 	lacks      ending

@@ -118,6 +118,8 @@ func (p *Proxy) sendToApp(hold context.Context, x *exchange) error {
 	pass.Responded(resp.StatusCode)
 	if isStream(resp.Response) {
 		pass.Streams()
+	} else {
+		defer x.onceHung(ctx, pass, release)()
 	}
 	origin, timing, cameUp := pass.Wake()
 	x.noteWake(origin, timing)

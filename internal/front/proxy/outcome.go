@@ -46,7 +46,7 @@ var (
 	errTooManyHeld = errors.New("too many requests are held")
 	errMisdirected = errors.New("the app's last home turned the request away")
 	errOutOfTouch  = errors.New("the app's other replicas do not answer")
-	errHung        = errors.New("a thread of the app hangs in the kernel, as on a disk that does not answer")
+	errHung        = errors.New("the app waits for a disk that is slow, or does not answer")
 	errNoAppsYet   = errors.New("this single seed has had no app or member yet, so it may have lost its cluster")
 	errHomeRefused = errors.New("the app's home refused the request")
 )

@@ -74,12 +74,13 @@ func (x *exchange) tellEntryOfDesertion() {
 // relayBody passes the body and the trailer on, or ends the handler.
 func (x *exchange) relayBody(resp *upstream.Response) {
 	conn, control := socketOf(x.r).conn, http.NewResponseController(x.w)
-	flush := func() { _ = control.Flush() }
+	x.output.to = x.w
+	flush := func() { x.output.move(func() { _ = control.Flush() }) }
 	lacks := endingOf(x.r, resp.Response)
 	if lacks == closing {
 		duplex.ResetOnClose(conn, true) // from the start, since this node may be killed
 	}
-	if err := resp.CopyTo(x.w, flush); err != nil {
+	if err := resp.CopyTo(&x.output, flush); err != nil {
 		flush()
 		x.hangUp()
 		panic(http.ErrAbortHandler) // the only way that net/http offers to reset an HTTP/2 stream

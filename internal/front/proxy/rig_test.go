@@ -45,6 +45,7 @@ type rig struct {
 	streams atomic.Int64 // passes that were said to be streams
 	status  atomic.Int64 // the last that the stack was told of
 	moving  atomic.Bool  // the stack is being handed over
+	hung    atomic.Bool  // the stack waits for a disk
 	gone    atomic.Bool  // the home turns requests away
 	heldUp  atomic.Int64 // by the platform, as a time.Duration
 	ahead   atomic.Int64 // rounds of the gate that were asked for before the output
@@ -197,7 +198,7 @@ func (r *rig) Confirm(ctx context.Context) error { return r.gate(ctx) }
 func (r *rig) Context() context.Context          { return r.epoch }
 func (r *rig) InTouch() context.Context          { return r.epoch }
 func (r *rig) HeldUp() time.Duration             { return time.Duration(r.heldUp.Load()) }
-func (r *rig) IsHung() bool                      { return false }
+func (r *rig) IsHung() bool                      { return r.hung.Load() }
 func (r *rig) Responded(status int)              { r.status.Store(int64(status)) }
 func (r *rig) NoResponse()                       { r.Responded(http.StatusBadGateway) }
 func (r *rig) Wake() (string, string, time.Time) { return r.wake[0], r.wake[1], r.cameUp }

@@ -10,6 +10,8 @@ import (
 
 // Blockage is one uninterruptible wait of one thread, as for a disk. Equal ones show that it has not run in between.
 type Blockage struct {
+	// Store is for the caller to set, if the cell is a database or a cache.
+	Store    string
 	thread   string
 	switches uint64
 }
@@ -26,7 +28,7 @@ func (c *Cell) Blockages() (found []Blockage) {
 			dir := "task/" + thread.Name()
 			status := proc.Fields(member.readUpTo(dir+"/status", statusBytes))
 			if strings.HasPrefix(status.Text("State"), "D") && !slices.Contains(vforkWaits, member.read(dir+"/wchan")) {
-				found = append(found, Blockage{thread.Name(), status.Number("voluntary_ctxt_switches", 10)})
+				found = append(found, Blockage{thread: thread.Name(), switches: status.Number("voluntary_ctxt_switches", 10)})
 			}
 		}
 	}

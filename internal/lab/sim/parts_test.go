@@ -46,6 +46,7 @@ type images struct {
 	stopTime    time.Duration                                         // of a version that was replaced
 	badSaves    atomic.Int64                                          // so many fail
 	hasGuest    atomic.Bool                                           // until it is ended
+	dbBlocked   atomic.Bool                                           // a thread of the database hangs in the kernel
 	blocked     atomic.Bool                                           // a thread of the app hangs in the kernel
 	paging      atomic.Bool                                           // parts wait for their pages without a break
 }
@@ -267,6 +268,8 @@ func (*instance) Logf(string, ...any)                             {}
 func (i *instance) Blockages() []sandbox.Blockage {
 	if i.runner.images.blocked.Load() {
 		return make([]sandbox.Blockage, 1)
+	} else if i.runner.images.dbBlocked.Load() {
+		return []sandbox.Blockage{{Store: "db"}}
 	}
 	return nil
 }

@@ -3,6 +3,9 @@ package sim_test
 import (
 	"testing"
 	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/stack"
 )
 
 func TestHomeGivesUpAStackOnlyIfOneWaitInTheKernelLasts(t *testing.T) {
@@ -22,5 +25,47 @@ func TestHomeGivesUpAStackOnlyIfOneWaitInTheKernelLasts(t *testing.T) {
 				l.Failf("the home kept the stack")
 			}
 		})
+	})
+}
+
+func TestADatabaseThatHangsInTheKernelEndsItsRequestsAndStays(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		pass := l.admitOnNode1()
+		defer pass.Done()
+		l.images.dbBlocked.Store(true)
+		if l.Sleep(45 * time.Second); pass.IsHung() {
+			l.Failf("a long sync counts as a hang")
+		}
+		if l.Sleep(20 * time.Second); !pass.IsHung() || pass.Context().Err() != nil {
+			l.Failf("hung: %v, given up: %v", pass.IsHung(), pass.Context().Err())
+		}
+	})
+}
+
+func TestAStackBehindSlowDisksCountsAsHungUntilTheyRecover(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.DB})
+		if err != nil {
+			l.Failf("admit: %v", err)
+			return
+		}
+		defer pass.Done()
+		db, _ := pass.Dial(home.Ctx)
+		hangsAfter := func(lasts, syncTime time.Duration) bool {
+			l.Node(1).SlowSyncs(syncTime)
+			l.Node(2).SlowSyncs(syncTime)
+			l.Node(3).SlowSyncs(syncTime)
+			for began := time.Now(); time.Since(began) < lasts; l.Sleep(100 * time.Millisecond) {
+				if err := db.(*part).addRow(l.newItem()); err != nil {
+					l.Failf("commit: %v", err)
+					break
+				}
+			}
+			return pass.IsHung()
+		}
+		if hangsAfter(45*time.Second, 150*time.Millisecond) || hangsAfter(20*time.Second, time.Second) || !hangsAfter(25*time.Second, time.Second) || hangsAfter(10*time.Second, 0) {
+			l.Failf("after %v of slow commits, hung is %v", pass.HeldUp(), pass.IsHung())
+		}
 	})
 }

@@ -1,6 +1,6 @@
 # Under mixed faults, requests have gone unanswered for 45 s.
 
-Status: open. Rank C9.
+Status: partly fixed. Rank C9.
 
 From the developers' own runs and reading; they are models. It is known bug 35.
 
@@ -11,12 +11,12 @@ That took 1 s at a load of 50.
 
 **Partly mended.** The removal now runs beside the start. `TestTheTreesOfDeadNodesAreRemoved` shows that it still happens; no test shows the wait.
 
-**Today's code still allows it,** since a request that has reached its app has no deadline: one way is [a stuck disk](../open/stuck-disk-hangs.md). Whether those requests had reached theirs was not noted.
+**The one known way** was [a slow or stuck disk](../fixed/stuck-disk-hangs.md), and such a wait now ends with 502 after 35 to 60 s. No run at that load has been made since, and it was not noted whether the first requests had reached their app, so this stays open.
 
 The life cycle is not the likely cause: in `TestPlannedStepsUnderFaults` every call must end by its deadline. That has no proxy and no real sandbox.
 
 **Seen again** [on `0cdd2975`](../../runs/mid-round-check.md), at a load of about 200: 28 requests of 222,235, all to the busiest stack within ten seconds. All 28 are in the app's log, so the proxy had dropped none.
-One replica's disk had just been rolled back, and the home was being drained. Other requests of those seconds were answered after 25 s, or got 502 when the stack lost its quorum. That is [the wait behind slow commits](stuck-disk-hangs.md), which has no limit.
+One replica's disk had just been rolled back, and the home was being drained. Other requests of those seconds were answered after 25 s, or got 502 when the stack lost its quorum. That is [the wait behind slow commits](../fixed/stuck-disk-hangs.md), which had no limit.
 The checker used to excuse any silence of a node that had been paused. `ends` no longer does, and found no request that a resumed node left unanswered.
 
 **Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. It has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.

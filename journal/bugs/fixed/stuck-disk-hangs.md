@@ -1,6 +1,6 @@
-# A request can wait without limit behind two slow disks, or on a stuck read if the app goes on writing to `/data`, or has begun its answer and cannot move.
+# A request could wait without limit behind slow disks, or on a stuck read.
 
-Status: partly fixed. Rank C9.
+Status: fixed. Rank C9.
 
 From the developers' own runs and reading; they are models. It is known bug 33.
 
@@ -17,8 +17,15 @@ If no commit at all succeeds for 20 s, open requests are cut off, and the stack 
 
 **What it could harm.** The node cannot tell which requests wait for the hung thread, so beside one a long poll of over 30 s gets 502 too. Quick requests, uploads that move, and streams are left alone, as is any app that is only slow.
 
-**Still open.** A wait while `/data` commits, an answer that has begun on a stack that cannot move, and a database or cache that hangs on a file of the system's. With two slow disks no home is better. A plain deadline would cut off slow apps with no fault, so none was added;
-the queue is [bounded](../open/pool-grows.md) only by the node's descriptors and memory. A script for slow disks needed the device mapper, which the kernel lacked.
+**The other waits** end in the same way, and move nothing:
+
+- behind slow disks, once commits of over 0.5 s each have filled three quarters of the time at seven looks in a row. A first version took 100 ms, and so would have cut a long import on far replicas;
+- on a wait while `/data` commits, or one of the database or the cache, after twelve looks, so that a long sync has a minute;
+- in an answer that has begun, which is cut once it has stood still for 30 s. Time that it waits for its client does not count.
+
+A plain deadline would cut off slow apps with no fault, so none was added. Event streams and WebSockets may be silent for ever, and are left alone.
+These limits are longer than the 15 s of `ends`, which counts from the end of the fault. Slow disks are shown only in the simulation, as the kernel lacked the device mapper.
 
 **Tests.** `TestHomeGivesUpAStackOnlyIfOneWaitInTheKernelLasts`, `TestAParentThatWaitsForItsVforkedChildIsNoBlockage` and `TestOnlyARequestThatStandsStillInAHungAppIsGivenUp`. With the tag `long`, `TestAStackThatHangsOnAFileOfItsReleaseMoves`
-and `TestARequestThatHangsOnAFileEndsThoughItsStackCannotMove`. `load/stuck_read_hangs_alone.py` in `test/known` has one replica and an answer that has begun, and is expected to fail.
+and `TestARequestThatHangsOnAFileEndsThoughItsStackCannotMove`. `load/stuck_read_hangs_alone.py` in `test/known` has one replica and an answer that has begun. `TestAnAnswerThatHasBegunIsCutOnlyIfItStandsStillInAHungApp`,
+`TestADatabaseThatHangsInTheKernelEndsItsRequestsAndStays` and `TestAStackBehindSlowDisksCountsAsHungUntilTheyRecover` have the other waits.
