@@ -15,14 +15,14 @@ import (
 const maxPublishedAddresses = 32
 
 // machineAddresses returns the IPv4 addresses at which this machine can be reached from others.
-func machineAddresses() (addresses []string, _ error) {
+func machineAddresses() (addresses []netip.Addr, _ error) {
 	all, err := net.InterfaceAddrs()
 	if err != nil {
 		return nil, fmt.Errorf("list this machine's addresses: %w", err)
 	}
 	for _, addr := range all {
 		if network, ok := addr.(*net.IPNet); ok && network.IP.To4() != nil && !network.IP.IsLoopback() {
-			addresses = append(addresses, network.IP.String())
+			addresses = append(addresses, netip.AddrFrom4([4]byte(network.IP.To4())))
 		}
 	}
 	return addresses, nil
@@ -31,7 +31,41 @@ func machineAddresses() (addresses []string, _ error) {
 // publishedAddresses is empty if they are not known.
 func publishedAddresses() string {
 	addresses, _ := machineAddresses()
-	return strings.Join(addresses[:min(len(addresses), maxPublishedAddresses)], " ")
+	return summarize(addresses)
+}
+
+// summarize names the first addresses one by one, as earlier releases want, and the rest by networks.
+func summarize(addresses []netip.Addr) string {
+	var words []string
+	for _, address := range addresses[:min(len(addresses), maxPublishedAddresses)] {
+		words = append(words, address.String())
+	}
+	for _, network := range cover(addresses[len(words):]) {
+		words = append(words, network.String())
+	}
+	return strings.Join(words, " ")
+}
+
+// cover joins the nearest addresses into networks, until those are few enough to publish.
+func cover(addresses []netip.Addr) (networks []netip.Prefix) {
+	for _, address := range slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare) {
+		networks = append(networks, netip.PrefixFrom(address, 32))
+	}
+	for bits := 31; len(networks) > maxPublishedAddresses; bits-- {
+		for i := len(networks) - 1; i > 0 && len(networks) > maxPublishedAddresses; i-- {
+			if both := netip.PrefixFrom(networks[i].Addr(), bits).Masked(); both.Contains(networks[i-1].Addr()) {
+				networks = slices.Replace(networks, i-1, i+1, both)
+			}
+		}
+	}
+	return networks
+}
+
+func (n Node) publishes(address netip.Addr) bool {
+	return slices.ContainsFunc(strings.Fields(n.Addresses), func(word string) bool {
+		network, err := netip.ParsePrefix(word)
+		return word == address.String() || err == nil && network.Contains(address)
+	})
 }
 
 // addressLoop publishes the addresses anew when they have changed.
@@ -54,7 +88,7 @@ func (l *List) addressLoop() {
 // MayListenAt reports whether an IPv4 address and port may be the API or peer port of any of the nodes,
 // one of which runs on this machine.
 func MayListenAt(nodes []Node, to netip.AddrPort) bool {
-	host, port := to.Addr().Unmap().String(), ":"+strconv.Itoa(int(to.Port()))
+	host, port := to.Addr().Unmap(), ":"+strconv.Itoa(int(to.Port()))
 	isUsed := false
 	for _, n := range nodes {
 		if !strings.HasSuffix(n.PeerAddr, port) && !strings.HasSuffix(n.APIAddr, port) {
@@ -63,7 +97,7 @@ func MayListenAt(nodes []Node, to netip.AddrPort) bool {
 		isUsed = true
 		// A node that is known by name may be at any address.
 		at, err := netip.ParseAddrPort(n.PeerAddr)
-		if err != nil || at.Addr().Unmap().String() == host || n.APIAddr == host+port || slices.Contains(strings.Fields(n.Addresses), host) {
+		if err != nil || at.Addr().Unmap() == host || n.APIAddr == host.String()+port || n.publishes(host) {
 			return true
 		}
 	}

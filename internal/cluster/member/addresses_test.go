@@ -2,6 +2,7 @@ package member
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func TestANodesPortsAreKnownAtAllOfItsAddresses(t *testing.T) {
 	own, err := machineAddresses()
 	require.NoError(t, err)
 	for _, address := range own {
-		cases[address+":7000"] = true
+		cases[address.String()+":7000"] = true
 	}
 	for to, want := range cases {
 		require.Equal(t, want, MayListenAt(nodes, netip.MustParseAddrPort(to)), to)
@@ -38,4 +39,19 @@ func TestANodePublishesTheAddressesThatItGains(t *testing.T) {
 		listed, _ := l.record(l.selfID)
 		return listed.Addresses != atStart && listed.Addresses != ""
 	}, patience, 20*time.Millisecond)
+}
+
+func TestANodesPortsAreKnownHoweverManyAddressesItHas(t *testing.T) {
+	var addresses []netip.Addr
+	for i := range byte(120) {
+		addresses = append(addresses, netip.AddrFrom4([4]byte{192, 0, 2, 2 * i}), netip.AddrFrom4([4]byte{203, 0, 113, i}))
+	}
+	node := Node{PeerAddr: "192.0.2.0:7000", Addresses: summarize(addresses)}
+	require.Len(t, strings.Fields(node.Addresses), 2*maxPublishedAddresses)
+	for _, address := range addresses {
+		require.True(t, MayListenAt([]Node{node}, netip.AddrPortFrom(address, 7000)), address)
+	}
+	for _, stranger := range []string{"198.51.100.1:7000", "203.0.113.200:7000", "203.0.113.100:443"} {
+		require.False(t, MayListenAt([]Node{node}, netip.MustParseAddrPort(stranger)), stranger)
+	}
 }

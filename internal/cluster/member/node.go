@@ -22,7 +22,7 @@ type Node struct {
 	Draining bool    `cbor:"8,keyasint,omitempty"`
 	// Platform is the same on nodes that can run each other's images.
 	Platform uint64 `cbor:"9,keyasint,omitempty"`
-	// Addresses are its machine's, with spaces between. Its ports may be open at any of them.
+	// Addresses are its machine's, or networks that hold them, with spaces between. Its ports may be open at any of them.
 	Addresses string `cbor:"15,keyasint,omitempty"`
 	// Level is the highest format level that it knows.
 	Level format.Level `cbor:"16,keyasint,omitempty"`

@@ -1,4 +1,4 @@
-# Apps can reach a node's API and peer ports at an address past its 32nd, one that a NAT maps to it, or one that it gained in the last 15 s.
+# Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s.
 
 Status: partly fixed. Rank B.
 
@@ -10,6 +10,10 @@ Status: partly fixed. Rank B.
 
 **Fixed.** A node published them only at its start. It now looks again every five probes. A change costs one record of gossip.
 
-**Left.** Nothing tells a node of a NAT. Taking one with over 32 addresses to be everywhere would, with an API on 443, cut all apps off from HTTPS. Neither was attempted.
+Only 32 addresses were published. The rest now follow as up to 32 networks, the nearest joined first. With over 64 addresses that can close the two ports at a neighbour's too.
+Taking such a node to be everywhere would, with an API on 443, have cut all apps off from HTTPS. `62b2aab3` passes over the networks, and knows the first 32 as before.
 
-**Tests.** `TestANodePublishesTheAddressesThatItGains`. `TestANodesPortsAreKnownPastItsLastPublishedAddress` is expected to fail.
+**Left.** Nothing tells a node of a NAT, and gossip takes time however often it looks. Two ways were weighed and not built. Closing the two ports everywhere bars other services on them.
+Asking each unknown address whether it is a node sends handshakes to strangers.
+
+**Tests.** `TestANodePublishesTheAddressesThatItGains` and `TestANodesPortsAreKnownHoweverManyAddressesItHas`. `TestANodesPortsAreKnownAtTheAddressOfItsNAT` is expected to fail.
