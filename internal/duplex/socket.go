@@ -58,6 +58,12 @@ func HeardWithin(conn net.Conn, d time.Duration) bool {
 	return info.State == unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond < d
 }
 
+// HasHeardEnd reports whether the kernel has got all that will come, so that no read can block.
+func HasHeardEnd(conn net.Conn) bool {
+	state := tcpInfo(conn).State
+	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_CLOSE
+}
+
 // ShortestRoundTrip returns the kernel's figure for a TCP connection, or zero.
 func ShortestRoundTrip(conn net.Conn) time.Duration {
 	if micros := tcpInfo(conn).Min_rtt; micros != math.MaxUint32 {

@@ -22,6 +22,10 @@ func (p *Proxy) serveHome(w http.ResponseWriter, r *http.Request) {
 	id, millis, _ := strings.Cut(r.Header.Get(forwardHeader), " ")
 	left, _ := strconv.Atoi(millis) // without a time the request is refused
 	x := &exchange{w: w, r: r, began: time.Now(), forEntry: true, bodySpent: r.Header["Expect"] == nil, caller: forwardedCaller(r)}
+	if !p.entries.begin(socketOf(r).conn) {
+		x.answer(misdirected, http.StatusServiceUnavailable, "") // it may overtake the farewell
+		return
+	}
 	delete(r.Header, "Expect")
 	x.ask = stack.RequestAsk(r)
 	x.ask.ID, x.ask.Domain = app.ID(id), r.Header.Get(hintedHeader)

@@ -102,7 +102,7 @@ type Proxy struct {
 	ports     int // for streams to one other node
 	lateness  lateness
 	homes     *upstream.Peers
-	homeSide  *http.Server
+	entries   entries
 	handOvers singleflight.Group
 	// failureLog keeps an outage from flooding the log.
 	failureLog rate.Sometimes
@@ -118,16 +118,17 @@ func New(opts Options) *Proxy {
 	p := &Proxy{opts: opts, lobby: newLobby(descriptors.Cur, opts.MemoryBytes), homes: upstream.NewPeers(opts.Peers, homeService)}
 	p.visitors.room, p.ports = p.lobby.roomForIdle, localPorts()
 	p.failureLog.Interval = 100 * time.Millisecond
-	p.homeSide = &http.Server{
+	p.entries.streams = map[net.Conn]streamState{}
+	homeSide := &http.Server{
 		Handler: http.HandlerFunc(p.serveHome), MaxHeaderBytes: 2 * MaxHeaderBytes, IdleTimeout: keepAliveTime,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			p.visitors.makeRoom()
 			return noteSocket(ctx, conn)
 		},
-		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
+		ConnState: p.entries.noteState, DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelWarn),
 	}
 	listener := opts.Peers.Listen(homeService)
-	go func() { _ = p.homeSide.Serve(listener) }() // until Shutdown, or the transport's end
+	go func() { _ = homeSide.Serve(listener) }() // until the transport's end
 	return p
 }
 
@@ -148,8 +149,8 @@ func (p *Proxy) Server() *http.Server {
 }
 
 // Shutdown stops serving other nodes, once their requests have ended or ctx has. Call it when the stacks have left.
-// It first turns requests away for as long as one may still be sent here, since an entry cannot repeat one that met a closing stream.
+// It first turns requests away for as long as entries may trust this node, so that none is dialling as it exits.
 func (p *Proxy) Shutdown(ctx context.Context) error {
 	wait.For(ctx, 2*route.TrustTime)
-	return p.homeSide.Shutdown(ctx)
+	return p.entries.stop(ctx)
 }

@@ -63,8 +63,9 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 		head.WriteString(headEnd(false))
 	}
 	// A server may answer and close before it has read the body, so read on regardless.
-	if _, err := c.socket.Write(head.Bytes()); err == nil && !isHeld && req.ContentLength != 0 {
-		if resp.withheld = req; req.Header["Expect"] == nil {
+	waits := req.Header["Expect"] != nil
+	if _, err := c.socket.Write(head.Bytes()); (err == nil || waits && !toApp) && !isHeld && req.ContentLength != 0 {
+		if resp.withheld = req; !waits {
 			resp.SendBody()
 		}
 	} else {

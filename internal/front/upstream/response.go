@@ -130,9 +130,12 @@ func (r *Response) IsDeserted() bool {
 // giveUp ends the exchange with its context. A client that has its answer may leave while the
 // end of its upload is still on the way, so that is given time.
 func (r *Response) giveUp(cause error) {
-	if r.drained.Load() && !errors.Is(cause, ErrServerGone) {
+	switch isGone := errors.Is(cause, ErrServerGone); {
+	case r.drained.Load() && !isGone:
 		_ = r.conn.socket.SetWriteDeadline(time.Now().Add(duplex.HalfOpenTime))
-	} else {
+	case isGone && r.conn.pool.toNode && duplex.HasHeardEnd(r.conn.socket): // its last words count
+		_ = r.conn.socket.SetWriteDeadline(time.Now())
+	default:
 		r.hangUp()
 	}
 }

@@ -11,12 +11,14 @@ The entry cannot tell that from a crash. A stop that takes under 500 ms is insid
 
 | Considered | Why not |
 |---|---|
-| Writing a refusal into each idle stream before closing it | It needs no clock, but misses streams that are dialled and not yet accepted |
+| Only writing a refusal into each idle stream before closing it | It needs no clock, but misses streams that are dialled and not yet accepted |
 | Repeating the request | It may have reached the app |
 
 **Static sites,** found by a second reader, a model. A stopping node went on answering for them, and each answer renewed the trust. `Manager.Site` now declines once the node's stacks have left.
 Declining from the start of the stop would refuse a single node's visitors for as long as its other apps take to sleep.
 
-**What remains.** An entry that stalls for half a second between choosing the home and writing can still meet the close.
+**An entry that stalled** for half a second between choosing the home and writing still met the close. The home now also ends each stream with a refusal, which answers whatever comes next, and does the same to new streams until it exits.
+`62b2aab3` understands that refusal. It was not enough: the entry learnt that the node was gone, and closed the stream unread. It now reads a stream to its end if that end has already arrived, which cannot block.
+Writing the refusal in any close was rejected, since it could fill up a body that was cut short. Each request on a home takes one more lock twice.
 
-**Test.** `TestAHomeThatStopsDropsNoRequestThatWasOnItsWay`. Without the fix its first version got a 502 in 20 of 20 runs. `TestAStopOfASitesHomeFailsNoRequest` got one too without its fix, and none in 10 runs with it.
+**Tests.** `TestAnEntryThatStallsThroughItsHomesStopLosesNoRequest` gets a 502 without either half. `TestAHomeThatStopsDropsNoRequestThatWasOnItsWay`. Without the fix its first version got a 502 in 20 of 20 runs. `TestAStopOfASitesHomeFailsNoRequest` got one too without its fix, and none in 10 runs with it.
