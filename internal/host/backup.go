@@ -88,6 +88,9 @@ func (in *Instance) dump(ctx context.Context, dump, notes io.Writer) (about app.
 	if about.RoleSettings, err = in.roleSettings(ctx); err != nil {
 		return about, err
 	}
+	if err := in.backupStep(ctx, "", nil, notes, "note_privileges"); err != nil {
+		return about, err
+	}
 	about.SearchPaths = map[string]string{}
 	err = in.dumpAndTry(ctx, dump, about)
 	if about.Untried = errors.Is(err, errNoRoomToTry); about.Untried {

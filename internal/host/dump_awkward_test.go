@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -62,4 +63,34 @@ func TestADatabaseThatAllowsNoConnectionIsBackedUp(t *testing.T) {
 		require.ErrorContains(t, err, "too many connections")
 	}
 	known.Bug(t, "some-databases-get-no-backup", func(t known.T) { assert.NoError(t, err) })
+}
+
+func TestPrivilegesThatAreLeftOutAreNamed(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for _, sql := range []string{"CREATE TABLE audit ()", "REVOKE DELETE ON audit FROM app"} {
+		_, err := s.database().Exec(s.context(), sql)
+		require.NoError(t, err)
+		var notes strings.Builder
+		_, err = s.DumpDatabase(s.context(), io.Discard, &notes)
+		require.NoError(t, err)
+		assert.Equal(t, strings.HasPrefix(sql, "REVOKE"), strings.Contains(notes.String(), "audit"), notes.String())
+	}
+	var dump, notes bytes.Buffer
+	_, err := s.Run(s.context(), RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: []string{"/bin/sh", "-c", "pg_dump -Fc $DATABASE_URL"}, Stdout: &dump, Stderr: io.Discard})
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
+	assert.Contains(t, notes.String(), "Skipped grants")
+}
+
+// The table zones stands for PostGIS's spatial_ref_sys.
+func TestAColumnThatNeedsALaterTablesRowIsBackedUp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE TABLE zones AS SELECT 1 AS id;
+		CREATE FUNCTION in_zone(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n / count(*) FROM public.zones; END';
+		CREATE TABLE parcels (n int, m int GENERATED ALWAYS AS (in_zone(n)) STORED); INSERT INTO parcels VALUES (1)`)
+	require.NoError(t, err)
+	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	known.Bug(t, "own-srid-fails-backups", func(t known.T) { assert.NoError(t, err) })
 }

@@ -96,6 +96,17 @@ dump() {
 	return "$OUTDATED"
 }
 
+note_privileges() {
+	choose_role
+	ask <<-'SQL'
+		SELECT format('The dump has no grants, so a restore undoes each GRANT or REVOKE, as on %s.', min(name)) FROM (
+			SELECT relname, relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner), relowner FROM pg_class
+			UNION ALL SELECT proname, proacl, acldefault('f', proowner), proowner FROM pg_proc
+			UNION ALL SELECT nspname, nspacl, acldefault('n', nspowner), nspowner FROM pg_namespace WHERE nspname <> 'public') own (name, given, usual, owner)
+		WHERE owner = 'app'::regrole AND NOT (given @> usual AND usual @> given) HAVING count(*) > 0
+	SQL
+}
+
 # Prints the app's ALTER ROLE and ALTER DATABASE settings, as a list of pgdump.Setting.
 settings() {
 	choose_role
@@ -149,7 +160,7 @@ check_generated() {
 # The first argument is the major version of the server that is filled. An earlier pg_restore cannot read that version's archives.
 archive_to_sql() {
 	if [[ $(pg_dump --version) =~ \)\ ([0-9]+) ]] && ((BASH_REMATCH[1] < $1)); then PATH=/usr/lib/postgresql/$1/bin:$PATH; fi
-	pg_restore --create --no-owner --no-acl --no-tablespaces --file=- "${@:2}"
+	pg_restore --create --no-owner --no-tablespaces --file=- "${@:2}"
 }
 
 # The tar format is the directory format, packed.
