@@ -14,9 +14,17 @@ import (
 func TestSmallThingsThatUsersExpect(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 1})
-	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 -m http.server $PORT"}), "-e", "A=1")
+	folder := harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 -m http.server $PORT"})
+	c.Deploy("shop", folder, "-e", "A=1")
 	t.Run("PHP has its folder for sessions", func(t *testing.T) {
 		assert.NoError(t, c.Command("run", "shop", "--", "touch", "/var/lib/php/sessions/one").Run())
+	})
+	t.Run("the backup of a full /data restores", func(t *testing.T) {
+		c, backup := c.With(t), harness.TempDir(t)+"/backup"
+		c.Deploy("full", folder, "--disk", "128M")
+		c.Tidewell("run", "full", "--", "sh", "-c", "cd /data; yes >large; while yes | head -c 4096 >$((n += 1)); do :; done; sync")
+		c.Tidewell("backup", "full", backup)
+		c.Tidewell("restore", "full", backup, "--yes")
 	})
 	t.Run("output that cannot be saved fails its verb", func(t *testing.T) {
 		full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)

@@ -117,9 +117,10 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 	backup.Notes, backup.Flush = v.Gated(ctx, backup.Notes), v.Flush
 	backup.KeepTimes, backup.Static = keepingTimes(v), current.Static != ""
 	backup.CheckSize = func() error {
+		const stagingBytes = 1 << 20 // for the restore's own files, beside those of a full volume
 		after, err := usedBytes(v)
 		for part := range after {
-			if added := after[part] - before[part]; limit > 0 && added > max(limit, before[part]) {
+			if added := after[part] - before[part]; limit > 0 && added > max(limit+stagingBytes, before[part]) {
 				return fmt.Errorf("it takes %d MiB of the %s volume, whose limit is %d: raise that with `tidewell deploy --disk`", added>>20, part, limit>>20)
 			}
 		}

@@ -21,6 +21,15 @@ var (
 	scriptName = regexp.MustCompile(`\.[cm]?[jt]s$`)
 	// serverScript tells a server from a page's own script of the same name.
 	serverScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["']((node:)?(http[s2]?|net)|` + strings.Join(nodeServers, "|") + `)["']|\b(Bun|Deno)\.serve\(`)
+	// hostedFunction is how a script in a functionFolder takes a request at Vercel, Netlify and their like.
+	hostedFunction = regexp.MustCompile(`(export default|module\.exports\s*=)[\w\s]*\(\s*req(uest)?\b|\bexports?[.\s][\w\s]*\b(handler|onRequest\w*|GET|POST)\s*[=(:]`)
+	functionFolder = regexp.MustCompile(`^(api|(netlify/)?functions)/`)
+	// serverPage runs on a web server, whatever it holds.
+	serverPage = regexp.MustCompile(`(?i)\.(php\d?|phtml|f?cgi|jsp|aspx?|ashx|cshtml|cfm)$|(^|/)cgi-bin/`)
+	sourceName = regexp.MustCompile(`\.(py|rb|go|pl|java|kt|cs|rs|exs?)$`)
+	// serverLibrary tells a server in those languages from a tool or an example.
+	serverLibrary = regexp.MustCompile(`(?im)^\s*(import|from|require|use|using)\b.*\b(flask|fastapi|django|bottle|starlette|quart|sanic|tornado|aiohttp|streamlit|wsgiref|http\.?server|cgi|` +
+		`sinatra|rack|webrick|mojolicious|servlet|springframework|ktor|aspnetcore|actix_web|axum|rocket|plug|phoenix)\b|"net/http"|"github\.com/(gin-gonic|labstack|gofiber)/`)
 )
 
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
@@ -54,7 +63,13 @@ func (f *folder) startsServerByDefault(p packageJSON) bool {
 // serverSource returns the first file of a server's in top and the folders that it enters, or "".
 func (f *folder) serverSource(top string, enters, isForBrowsers func(name string) bool) (found string) {
 	isServerScript := func(name string) bool {
-		return scriptName.MatchString(name) && !strings.Contains(path.Base(name), ".min.") && !isForBrowsers(name) && serverScript.MatchString(f.scan(name))
+		if sourceName.MatchString(name) {
+			return serverLibrary.MatchString(f.scan(name))
+		} else if !scriptName.MatchString(name) || strings.Contains(path.Base(name), ".min.") || isForBrowsers(name) {
+			return false
+		}
+		text := f.scan(name)
+		return serverScript.MatchString(text) || functionFolder.MatchString(name) && hostedFunction.MatchString(text)
 	}
 	_ = fs.WalkDir(f.FS, top, func(name string, entry fs.DirEntry, err error) error {
 		switch {
@@ -63,7 +78,7 @@ func (f *folder) serverSource(top string, enters, isForBrowsers func(name string
 			if !enters(name) || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") {
 				return fs.SkipDir
 			}
-		case slices.Contains(serverFiles, entry.Name()), path.Ext(name) == ".php", isServerScript(name):
+		case slices.Contains(serverFiles, entry.Name()), serverPage.MatchString(name), isServerScript(name):
 			found = name
 			return fs.SkipAll
 		}

@@ -144,3 +144,17 @@ func TestDjangosCommandsGetTheServersSettings(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "s.live", found.Env["DJANGO_SETTINGS_MODULE"])
 }
+
+func TestAServerIsKnownWhateverItsFileIsCalled(t *testing.T) {
+	const refused = "beside a server's source"
+	expect(t, files{"index.html": ""}, []expectation{
+		{files{"backend.py": "import os\nfrom flask import Flask\n"}, refused},
+		{files{"lib/web.rb": "require 'sinatra/base'"}, refused},
+		{files{"web.go": "import (\n\t\"net/http\"\n)"}, refused},
+		{files{"api/send.js": "export default async function (req, res) {}"}, refused},
+		{files{"functions/send.ts": "export const handler = async (event) => {}"}, refused},
+		{files{"cgi-bin/mail": ""}, refused},
+		{files{"mail.ASPX": ""}, refused},
+		{files{"lessons/sort.py": "import random", "api/client.js": "export default function load(url) {}"}, "static=pages"},
+	})
+}
