@@ -16,7 +16,7 @@ func TestRevokingAnAbsentTokenSparesLaterOnes(t *testing.T) {
 	require.ErrorIs(t, tokens.Revoke(ctx, "ci"), token.ErrUnknown)
 	_, err := tokens.Create(ctx, token.Grant{Name: "ci", Metrics: true})
 	require.NoError(t, err)
-	archived, err := tokens.Export(ctx)
+	archived, _, err := tokens.Export(ctx, &directory.Gaps{})
 	require.NoError(t, err)
 	lost := func() map[string][]byte {
 		retired, err := tokens.Directory.Retirements(ctx)

@@ -75,6 +75,10 @@ func (in *Instance) checkFiles(ctx context.Context) {
 	in.mu.Lock()
 	release := in.release
 	in.mu.Unlock()
+	in.checkFilesOf(ctx, release)
+}
+
+func (in *Instance) checkFilesOf(ctx context.Context, release app.Release) {
 	if check := in.host.opts.CheckFiles; check != nil {
 		check(ctx, in.spec.ID, release)
 	}

@@ -53,8 +53,10 @@ type Options struct {
 	// ClusterPort reports whether an address is the API or peer port of any node.
 	// Apps cannot connect to those, whatever is allowed. It may be nil.
 	ClusterPort func(netip.AddrPort) bool
-	// CheckFiles is called before a stack's current release boots, to mend its files. It may be nil.
+	// CheckFiles is called before a release boots or runs a command, to mend its files. It may be nil.
 	CheckFiles func(context.Context, app.ID, app.Release)
+	// MendFiles returns only once all of a release's files are right. It may be nil.
+	MendFiles func(context.Context, app.ID, app.Release) error
 	// BootFailed is told, on a goroutine of its own, of each release that does not come up. It may be nil.
 	BootFailed func(app.ID, app.Release)
 	// CacheRefused is told, on a goroutine of its own, of each boot that ends in ErrCacheFile. It may be nil.

@@ -22,6 +22,7 @@ var errFoldersInUse = errors.New("the release changes the files of a persisted f
 type folderTrial struct {
 	release   app.Release
 	liveFiles string
+	checked   bool // the release's files
 	decided   chan struct{}
 }
 
@@ -112,18 +113,40 @@ func (p *process) furnishFolders(ctx context.Context) error {
 	}
 	defer root.Close()
 	job.UID, job.Standing, job.Alone = in.uid, p.standing(), in.hasNoFolderUsers()
+	job.Unchecked = !in.isTrialChecked()
 	in.tellOfLive(&job)
-	if err = job.Run(ctx, root, p.output.File); errors.Is(err, furnish.ErrNotAlone) { // as after a deploy with --no-start
+	run := func() error { return job.Run(ctx, root, p.output.File) }
+	if err = in.furnishChecked(ctx, &job, p.version, run); errors.Is(err, furnish.ErrNotAlone) { // as after a deploy with --no-start
 		if err := errors.Join(in.awaitOldVersions(ctx, 0), in.awaitCommands(ctx, p.output.File)); err != nil {
 			return err
 		}
 		job.Alone = in.hasNoFolderUsers()
-		err = job.Run(ctx, root, p.output.File)
+		err = in.furnishChecked(ctx, &job, p.version, run)
 	}
 	if err != nil {
 		return err
 	}
 	return p.showPersisted()
+}
+
+// furnishChecked has the release's files mended only if the job comes to copy some, since that reads them all.
+func (in *Instance) furnishChecked(ctx context.Context, job *furnish.Job, version int, run func() error) error {
+	if err := run(); !errors.Is(err, furnish.ErrUnchecked) {
+		return err
+	} else if mend := in.host.opts.MendFiles; mend != nil {
+		if err := mend(ctx, in.spec.ID, app.Release{Version: version, Bundle: job.Bundle}); err != nil {
+			return err
+		}
+	}
+	job.Unchecked = false
+	return run()
+}
+
+// isTrialChecked spares a second check, for which requests would wait.
+func (in *Instance) isTrialChecked() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.folderTrial != nil && in.folderTrial.checked
 }
 
 func (in *Instance) tellOfLive(job *furnish.Job) {
@@ -179,7 +202,7 @@ func (c *Candidate) prepareFolders(ctx context.Context, n *network, out io.Write
 	liveFiles := c.liveFiles(ctx)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	c.trial = &folderTrial{release: c.release, liveFiles: liveFiles, decided: make(chan struct{})}
+	c.trial = &folderTrial{release: c.release, liveFiles: liveFiles, checked: c.checked, decided: make(chan struct{})}
 	in.folderTrial = c.trial
 	return nil
 }
@@ -218,5 +241,7 @@ func (c *Candidate) followOnVolume(ctx context.Context, standing furnish.Standin
 	if in.tellOfLive(&job); standing == furnish.OnTrial {
 		job.LiveFiles = c.liveFiles(ctx)
 	}
-	return job.RunOnVolume(ctx, dir, out)
+	job.Unchecked = !c.checked
+	defer func() { c.checked = !job.Unchecked }()
+	return in.furnishChecked(ctx, &job, c.release.Version, func() error { return job.RunOnVolume(ctx, dir, out) })
 }

@@ -67,6 +67,7 @@ type Candidate struct {
 	standIn   *start       // not nil if the current version had to go first
 	evicted   bool         // and it was running
 	trial     *folderTrial // nil unless it changes the files of a persisted folder
+	checked   bool         // its files, to the end
 	decided   sync.Once
 }
 
@@ -101,6 +102,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 	if err != nil {
 		return err
 	}
+	in.checkFilesOf(ctx, c.release)
 	probe := c.deployProbe(ctx)
 	if err := c.prepareFolders(ctx, network, out); err != nil {
 		return err

@@ -31,6 +31,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 		defer finishStderr(&err)
 	}
 	defer g.leave()
+	in.checkFilesOf(g.ctx, spec.Release)
 	if spec.Starting != nil {
 		spec.Starting()
 	}

@@ -147,7 +147,7 @@ func (n *node) hostOptions() host.Options {
 	return host.Options{
 		Dir: c.Dir, Domain: c.Domain, Pace: n.pace, Logger: n.logger,
 		Programs: c.Programs.Paths(), ClusterPort: n.isClusterPort, CheckFiles: n.checkBeforeBoot, BootFailed: n.bootFailed,
-		FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
+		MendFiles: n.mendBeforeCopy, FetchFiles: n.fetchFiles, VolumeSizes: n.volumeSizes,
 		SharedDirs: c.Share, AllowedRanges: c.AllowRange, OnPrepared: n.restock, CacheRefused: n.cacheRefused,
 		NoCgroups: c.NoCgroups, EagerRestore: c.EagerRestore, TraceDir: c.TraceWakes, PoolSize: c.SandboxPool,
 	}

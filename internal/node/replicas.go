@@ -204,6 +204,21 @@ func (n *node) checkBeforeBoot(ctx context.Context, id app.ID, release app.Relea
 	<-checking.Done()
 }
 
+// mendBeforeCopy is host.Options.MendFiles.
+func (n *node) mendBeforeCopy(ctx context.Context, id app.ID, release app.Release) error {
+	if err := wait.On(ctx, n.wired); err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- n.tryToMend(id, release, 0) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // bootFailed is host.Options.BootFailed.
 func (n *node) bootFailed(id app.ID, release app.Release) {
 	if wait.On(n.ctx, n.wired) == nil {

@@ -79,3 +79,20 @@ func TestAWholeRestoreLeavesOutAnAppThatCameAndWent(t *testing.T) {
 	require.Len(t, held.Apps, 1)
 	require.Equal(t, "shop", held.Apps[0].ID.Name())
 }
+
+func TestARestoreLeavesNoOldCacheInAHalfFinishedUpgrade(t *testing.T) {
+	t.Parallel()
+	c, saved := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "62b2aab3")}), harness.TempDir(t)+"/saved"
+	upgraded := c.Live()
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT"}), "--node", c.Others(upgraded)[0].Name)
+	c.Tidewell("backup", "shop", saved)
+	c.Tidewell("redis", "shop", "set", "price", "stale")
+	c.Binary = harness.Binary(t, false)
+	upgraded.Stop(c.Context())
+	upgraded.Argv[0] = c.Binary
+	c.Restart(upgraded)
+	require.Contains(t, c.Refused("restore", "shop", saved, "--yes"), "upgrade it")
+	c.Tidewell("move", "shop", upgraded.Name)
+	c.Tidewell("restore", "shop", saved, "--yes")
+	require.Equal(t, "0", c.Tidewell("redis", "shop", "exists", "price"))
+}

@@ -90,3 +90,41 @@ func TestAnAppThatCannotStartIsTriedEverMoreRarelyUntilADeploy(t *testing.T) {
 	c.Deploy("shop", testApp(t))
 	require.Equal(t, http.StatusOK, c.Get(c.Nodes[2], "shop", "/").Status)
 }
+
+func TestARollbackCopiesNoDamagedFileIntoAPersistedFolder(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	deploy := func(price string) {
+		c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT", "content/price": price}), "--persist", "content")
+	}
+	deploy("10")
+	first := inRelease(t, c.Nodes[0], "files/content/price")
+	deploy("20")
+	require.NoError(t, os.WriteFile(first, []byte("90"), 0o644))
+	c.Tidewell("rollback", "shop")
+	require.Equal(t, "10", c.GetPatiently(c.Nodes[0], "shop", "/content/price").Body)
+}
+
+func TestACommandAndARollbackHaveTheirFilesChecked(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	deploy := func(price string) {
+		c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT", "price": price}))
+	}
+	deploy("10")
+	first := inRelease(t, c.Nodes[0], ".")
+	mends := func(verb ...string) {
+		require.NoError(t, os.WriteFile(filepath.Join(first, "files/price"), []byte("90"), 0o644))
+		require.NoError(t, os.Chtimes(filepath.Join(first, "archive.tar.zst"), time.Time{}, time.Now().Add(-time.Hour)))
+		require.NoError(t, os.RemoveAll(filepath.Join(first, "checked")))
+		c.Tidewell(verb...)
+		c.Eventually("the file is mended at "+verb[0], func() bool {
+			now, _ := os.ReadFile(filepath.Join(first, "files/price"))
+			_, err := os.Stat(filepath.Join(first, "checked"))
+			return string(now) == "10" && err == nil
+		})
+	}
+	mends("run", "shop", "true")
+	deploy("20")
+	mends("rollback", "shop")
+}

@@ -86,12 +86,24 @@ type Retirements map[string][]string
 // Has reports whether a key was taken from a holder.
 func (r Retirements) Has(key, holder string) bool { return slices.Contains(r[key], holder) }
 
-// Destroyed lists the stacks that have given up their names, or whose copies have.
-func (r Retirements) Destroyed() (ids []app.ID) {
+// HasEnded reports whether a stack is among Destroyed or Origins.
+func (r Retirements) HasEnded(id app.ID) bool {
+	return r.Has(AppKey(id.Name()), string(id)) || r.Has(AppKey(id.Name()), originPrefix+string(id))
+}
+
+// Destroyed lists the stacks that have given up their names.
+func (r Retirements) Destroyed() []app.ID { return r.stacks(false) }
+
+// Origins lists the stacks whose copies have.
+func (r Retirements) Origins() []app.ID { return r.stacks(true) }
+
+func (r Retirements) stacks(origins bool) (ids []app.ID) {
 	for key, holders := range r {
 		if strings.HasPrefix(key, appKeyPrefix) {
 			for _, holder := range holders {
-				ids = append(ids, app.ID(holder))
+				if id, isOrigin := strings.CutPrefix(holder, originPrefix); isOrigin == origins {
+					ids = append(ids, app.ID(id))
+				}
 			}
 		}
 	}
@@ -100,9 +112,14 @@ func (r Retirements) Destroyed() (ids []app.ID) {
 
 // Retirements reads them all.
 func (d *Directory) Retirements(ctx context.Context) (Retirements, error) {
+	return d.SurveyRetirements(ctx, nil)
+}
+
+// SurveyRetirements is Survey for them.
+func (d *Directory) SurveyRetirements(ctx context.Context, gaps *Gaps) (Retirements, error) {
 	all := Retirements{}
-	if err := d.Walk(ctx, retiredKeyPrefix, func(entry Entry) error {
-		all[strings.TrimPrefix(entry.Key, retiredKeyPrefix)] = strings.Fields(strings.ReplaceAll(string(entry.Value), originPrefix, ""))
+	if err := d.Survey(ctx, retiredKeyPrefix, gaps, func(entry Entry) error {
+		all[strings.TrimPrefix(entry.Key, retiredKeyPrefix)] = strings.Fields(string(entry.Value))
 		return nil
 	}); err != nil {
 		return nil, fmt.Errorf("read what was removed: %w", err)

@@ -114,7 +114,7 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/rewind", nil, a.rewind)
 	a.handleAtHome("POST /v1/apps/{name}/points/present", nil, a.markForFork)
 	a.handleAtHome("POST /v1/apps/{name}/origin", a.createFork, a.fork)
-	a.handleAtHome("POST /v1/apps/{name}/restore", nil, a.restore)
+	a.handleAtHome("POST /v1/apps/{name}/restore", prepareRestore, a.restore)
 	a.handleAtHome(tunnelPattern, nil, a.tunnel)
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -26,18 +27,24 @@ import (
 
 // ReadRoster is archive.Options.Roster.
 func ReadRoster(ctx context.Context, dir *directory.Directory) (archive.Roster, directory.Retirements, error) {
-	tokens, err := token.Store{Directory: dir}.Export(ctx)
+	var gaps directory.Gaps
+	tokens, unread, err := token.Store{Directory: dir}.Export(ctx, &gaps)
 	roster := archive.Roster{Apps: map[app.ID]bool{}, Domains: map[string]app.ID{}, Tokens: tokens}
 	err = cmp.Or(err,
-		dir.SurveyApps(ctx, nil, func(entry directory.App) { roster.Apps[entry.ID] = true }),
-		dir.Walk(ctx, route.DomainKey(""), func(entry directory.Entry) error {
+		dir.SurveyApps(ctx, &gaps, func(entry directory.App) { roster.Apps[entry.ID] = true }),
+		dir.Survey(ctx, route.DomainKey(""), &gaps, func(entry directory.Entry) error {
 			roster.Domains[strings.TrimPrefix(entry.Key, route.DomainKey(""))] = app.ID(entry.Value)
 			return nil
 		}))
 	if err != nil {
 		return roster, nil, err
 	}
-	retired, err := dir.Retirements(ctx)
+	retired, err := dir.SurveyRetirements(ctx, &gaps)
+	if gaps != (directory.Gaps{}) {
+		roster.Unread = &archive.Unread{Shards: gaps, Keys: unread}
+		maps.DeleteFunc(roster.Apps, func(id app.ID, _ bool) bool { return roster.Unread.Has(directory.AppKey(id.Name())) })
+		maps.DeleteFunc(roster.Domains, func(host string, _ app.ID) bool { return roster.Unread.Has(route.DomainKey(host)) })
+	}
 	return roster, retired, err
 }
 
@@ -94,11 +101,14 @@ func (a *API) restoreTokens(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	granted := roster.Granted()
+	granted, ended := roster.Granted(), map[string]bool{}
+	for id := range granted {
+		ended[id.Name()] = retired.HasEnded(id)
+	}
 	outcome, err := a.tokens().Import(ctx, lineage.Name, roster.Tokens, func(name string) (token.Owner, error) {
 		here, err := a.holderOf(ctx, name)
 		switch {
-		case here.ID == "" && slices.ContainsFunc(retired[directory.AppKey(name)], func(id string) bool { return granted[app.ID(id)] }):
+		case here.ID == "" && ended[name]:
 			return token.Gone, err
 		case err != nil, here.ID == "", granted[here.ID], granted[here.origin] && here.origin.Name() == name:
 			return token.OwnOrFree, err

@@ -37,9 +37,8 @@ func (a *API) planRestore(ctx context.Context, roster archive.Roster, holdings [
 	if err != nil {
 		return listing, err
 	}
-	isDestroyedHere := func(id app.ID) bool { return retired.Has(directory.AppKey(id.Name()), string(id)) }
 	holdings = slices.DeleteFunc(holdings, func(h archive.Holding) bool {
-		return len(h.Ends) == 0 && (isDestroyedHere(h.ID) || a.isBlank(ctx, h.ID))
+		return len(h.Ends) == 0 && (retired.HasEnded(h.ID) || a.isBlank(ctx, h.ID))
 	})
 	domains := map[app.ID][]string{}
 	for host, id := range roster.Domains {
@@ -47,7 +46,7 @@ func (a *API) planRestore(ctx context.Context, roster archive.Roster, holdings [
 	}
 	chosen := archive.Choose(holdings)
 	for _, h := range holdings {
-		if isDestroyedHere(h.ID) {
+		if retired.HasEnded(h.ID) {
 			h.Fate = archive.Destroyed
 		}
 		restored := chosen[h.ID.Name()].ID == h.ID && (!all || h.IsDue())

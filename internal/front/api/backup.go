@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
@@ -29,6 +30,12 @@ func (a *API) archiveData(w http.ResponseWriter, call stackCall) error {
 	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Visit, s streams) (client.End, error) {
 		return client.End{}, verb.ArchiveData(ctx, guest, call.URL.Query().Get("cluster"), s.out)
 	})
+}
+
+// prepareRestore keeps it from a home that would leave the cache with values of the replaced database.
+func prepareRestore(call *stackCall) error {
+	call.homeLevel = format.Six
+	return nil
 }
 
 func (a *API) restore(w http.ResponseWriter, call stackCall) error {

@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/stack"
@@ -54,6 +55,8 @@ type stackCall struct {
 	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
 	named *route.Home
 	home  peer.ID
+	// homeLevel is the least that the home must have.
+	homeLevel format.Level
 }
 
 // homeHandler serves a call on a stack's home. It may return *stack.Elsewhere or
@@ -144,6 +147,8 @@ func (a *API) takeHome(w http.ResponseWriter, call stackCall, handler homeHandle
 		}
 		if node == a.peers.Self() {
 			err = handler(w, call)
+		} else if a.Cluster.Members.LevelOf(node) < call.homeLevel {
+			return failure(http.StatusConflict, "the app's home, %s, runs an earlier release: upgrade it first, or `tidewell move` the app to an upgraded node", a.Cluster.Members.Name(node))
 		} else {
 			err = a.forward(w, call, node)
 		}

@@ -32,10 +32,15 @@ func (t stored) isRevoked(retired directory.Retirements) bool {
 }
 
 // Export returns each token as it is stored, without the names that have passed to another owner.
-func (s Store) Export(ctx context.Context) (exported [][]byte, _ error) {
-	err := s.Directory.Walk(ctx, keyPrefix, func(entry directory.Entry) error {
+// It leaves out, and lists by key, each that is in one of the gaps or has a name there.
+func (s Store) Export(ctx context.Context, gaps *directory.Gaps) (exported [][]byte, unread []string, _ error) {
+	err := s.Directory.Survey(ctx, keyPrefix, gaps, func(entry directory.Entry) error {
 		var found stored
 		failure := cbor.Unmarshal(entry.Value, &found)
+		if gaps.Has(directory.ShardOfKey(entry.Key)) || slices.ContainsFunc(found.Grant.Apps, func(name string) bool { return gaps.Has(directory.ShardOfName(name)) }) {
+			unread = append(unread, entry.Key)
+			return failure
+		}
 		found.Ended = map[string]uint64{}
 		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
 			holder, err := s.Directory.Lookup(ctx, name)
@@ -55,7 +60,7 @@ func (s Store) Export(ctx context.Context) (exported [][]byte, _ error) {
 		exported = append(exported, value)
 		return errors.Join(failure, err)
 	})
-	return exported, err
+	return exported, unread, err
 }
 
 // Lost returns, by name, the tokens of an earlier export that the present one lacks although nobody revoked them.

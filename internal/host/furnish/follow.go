@@ -104,6 +104,8 @@ func (f *follower) followIn(folder string) error {
 	case len(shipped.files()) == 0, maps.EqualFunc(shipped.files(), present.files(), item.looksLike):
 		// A release with no file there leaves what an earlier one brought along, such as old uploads.
 		return f.makeFolders(folder)
+	case f.Unchecked:
+		return ErrUnchecked
 	case !f.Alone:
 		return ErrNotAlone
 	}
@@ -216,7 +218,9 @@ func (f *follower) putAside(folder string, shipped tree) error {
 		}
 		return nil
 	})
-	if err == nil && bytes > 0 {
+	if err == nil && bytes > 0 && f.Unchecked {
+		return ErrUnchecked
+	} else if err == nil && bytes > 0 {
 		err = needRoom(f.data, bytes, folder)
 	}
 	for i := 0; i < len(copies) && err == nil; i++ {

@@ -17,7 +17,7 @@ import (
 	"tidewell/internal/host/apart"
 )
 
-var work = apart.Register("tidewell-furnish", Job.doAsTenant, ErrNotAlone)
+var work = apart.Register("tidewell-furnish", Job.doAsTenant, ErrNotAlone, ErrUnchecked)
 
 // Job is the work for one start of a program. The folders are paths in its sandbox.
 type Job struct {
@@ -33,6 +33,8 @@ type Job struct {
 	Alone    bool
 	// Live, unless empty, is the bundle of the release that is recorded as current, and LiveFiles is the node's folder with it.
 	Live, LiveFiles string
+	// Unchecked says that Files has not just been compared with the bundle.
+	Unchecked bool
 	// Volume is the node's path of the volume, for a job without a sandbox.
 	Volume string
 
@@ -52,6 +54,9 @@ const (
 
 // ErrNotAlone means that a persisted folder's files must change, which they do only while no program has the volume.
 var ErrNotAlone = errors.New("the release changes the files of a persisted folder that another program uses")
+
+// ErrUnchecked means that the job must copy files to the volume, where damage would last.
+var ErrUnchecked = errors.New("the release's files have not been checked")
 
 // Run does the job in the sandbox whose root is given. It tells notices what of the release the app will not see.
 func (j Job) Run(ctx context.Context, sandboxRoot *os.File, notices io.Writer) error {

@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
@@ -39,32 +40,90 @@ type Roster struct {
 	// Lost and LostTokens have left the directory with no note.
 	Lost       map[app.ID]bool `cbor:"7,keyasint,omitempty" level:"6,optional"`
 	LostTokens []string        `cbor:"8,keyasint,omitempty" level:"6,optional"`
+	// Origins count as Destroyed only because a copy was, so they may get their names back.
+	Origins map[app.ID]bool `cbor:"9,keyasint,omitempty" level:"6,optional"`
+	// Unread is nil if the whole directory has answered.
+	Unread *Unread `cbor:"-"`
 }
 
-// inherit adds to a reading of the directory all that the last roster had and nobody has removed.
-func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
-	r.Destroyed, r.Lost = map[app.ID]bool{}, map[app.ID]bool{}
+// Unread is what a reading of the directory says nothing of: some shards, and the keys that depend on them.
+type Unread struct {
+	Shards directory.Gaps
+	Keys   []string
+}
+
+// Has is false for nil.
+func (u *Unread) Has(key string) bool {
+	return u != nil && (u.Shards.Has(directory.ShardOfKey(key)) || slices.Contains(u.Keys, key))
+}
+
+func (u *Unread) failure() error {
+	if u == nil {
+		return nil
+	}
+	return errors.New(u.Shards.Lacks("entries"))
+}
+
+// inheritDestroyed returns the names that the directory has for destroyed stacks, as a shard does that was recovered from an old copy.
+func (r *Roster) inheritDestroyed(last Roster, retired directory.Retirements) (outdated map[string]bool) {
+	r.Destroyed, r.Origins, outdated = map[app.ID]bool{}, map[app.ID]bool{}, map[string]bool{}
 	maps.Copy(r.Destroyed, last.Destroyed)
+	maps.DeleteFunc(r.Destroyed, func(id app.ID, _ bool) bool { return last.Origins[id] })
 	for _, id := range retired.Destroyed() {
 		r.Destroyed[id] = true
 	}
-	maps.DeleteFunc(r.Destroyed, func(id app.ID, _ bool) bool { return r.Apps[id] })
-	if r.SinceMS = cmp.Or(last.SinceMS, r.UnixMS); last.SinceMS == 0 {
-		return nil
+	for id := range r.Apps {
+		if r.Destroyed[id] {
+			delete(r.Apps, id)
+			outdated[id.Name()] = true
+		}
 	}
+	for _, id := range slices.AppendSeq(retired.Origins(), maps.Keys(last.Origins)) {
+		if !r.Apps[id] && !r.Destroyed[id] {
+			r.Destroyed[id], r.Origins[id] = true, true
+		}
+	}
+	return outdated
+}
+
+// inherit adds to a reading of the directory all that the last roster had and nobody has removed.
+// While a node leaves no notes, whatever goes may have been removed through it.
+func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
+	for id := range last.Apps {
+		if r.Unread.Has(directory.AppKey(id.Name())) {
+			r.Apps[id] = true
+		}
+	}
+	outdated := r.inheritDestroyed(last, retired)
+	r.Lost = map[app.ID]bool{}
+	allNoted := r.SinceMS != 0 && last.SinceMS != 0
 	for _, apps := range []map[app.ID]bool{last.Apps, last.Lost} {
 		for id := range apps {
-			if !r.Apps[id] && !r.Destroyed[id] {
+			if !r.Apps[id] && !r.Destroyed[id] && (allNoted || last.Lost[id]) {
 				r.Lost[id] = true
 			}
 		}
 	}
 	for host, id := range last.Domains {
-		if r.Domains[host] == "" && !retired.Has(route.DomainKey(host), string(id)) {
+		key, holder := route.DomainKey(host), r.Domains[host]
+		isFree := holder == "" || r.Destroyed[holder] && !r.Destroyed[id]
+		if r.Unread.Has(key) || isFree && (allNoted || r.Lost[id] || r.Destroyed[id]) && !retired.Has(key, string(id)) {
 			r.Domains[host] = id
 		}
 	}
+	return r.inheritTokens(last, retired, outdated, allNoted)
+}
+
+func (r *Roster) inheritTokens(last Roster, retired directory.Retirements, outdated map[string]bool, allNoted bool) (err error) {
+	for i, exported := range r.Tokens {
+		if r.Tokens[i], err = token.WithEnded(exported, func(name string) bool { return outdated[name] }); err != nil {
+			return err
+		}
+	}
 	lost, err := token.Lost(last.Tokens, r.Tokens, retired)
+	maps.DeleteFunc(lost, func(name string, _ []byte) bool {
+		return !allNoted && !r.Unread.Has(directory.TokenKeyPrefix+name) && !slices.Contains(last.LostTokens, name)
+	})
 	destroyed := map[string]bool{}
 	for id := range last.Granted() {
 		destroyed[id.Name()] = r.Destroyed[id]
@@ -75,6 +134,9 @@ func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
 		}
 	}
 	r.Tokens, r.LostTokens = slices.AppendSeq(r.Tokens, maps.Values(lost)), slices.Sorted(maps.Keys(lost))
+	r.LostTokens = slices.DeleteFunc(r.LostTokens, func(name string) bool {
+		return r.Unread.Has(directory.TokenKeyPrefix+name) && !slices.Contains(last.LostTokens, name)
+	})
 	return err
 }
 
@@ -113,16 +175,11 @@ func (r Roster) pause() time.Duration {
 
 // OwnLineage returns the cluster's name in any archive, which the first caller makes up.
 func OwnLineage(ctx context.Context, dir *directory.Directory) (string, error) {
-	entry, err := dir.Get(ctx, lineageKey)
-	if errors.Is(err, directory.ErrNotFound) {
-		name := time.Now().UTC().Format("2006-01-02-") + strings.ToLower(rand.Text()[:8])
-		_, _ = dir.Put(ctx, lineageKey, []byte(name), directory.Absent) // the next read tells who has won
-		entry, err = dir.Get(ctx, lineageKey)
-	}
-	return string(entry.Value), err
+	name, err := dir.Constant(ctx, lineageKey, []byte(time.Now().UTC().Format("2006-01-02-")+strings.ToLower(rand.Text()[:8])))
+	return string(name), err
 }
 
-// followLineage runs work under one name at a time. The cluster gets another if the shard that had it is made again,
+// followLineage runs work under one name at a time. A node of format 5 makes up another if the shard that had it is made again,
 // and a node that kept to the old one would leave neither whole.
 func followLineage(ctx context.Context, read func() (string, error), work func(context.Context, string)) {
 	var working sync.WaitGroup
@@ -161,13 +218,21 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 	return err
 }
 
-// keepRoster is the work of one node of the first shard.
+// keepers lists the nodes of all shards, since those of the first may be gone.
+func (a *Archiver) keepers() (nodes []peer.ID) {
+	for shard := range directory.Shard(directory.Shards) {
+		nodes = append(nodes, a.Cluster.Directory.Voters(shard)...)
+	}
+	return nodes
+}
+
+// keepRoster is the work of one node.
 func (a *Archiver) keepRoster(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var saved Roster
 		var err error
 		began := time.Now()
-		if a.isFirstUp(a.Cluster.Directory.Voters(0)) {
+		if a.isFirstUp(a.keepers()) {
 			saved, err = a.saveRoster(ctx)
 		}
 		a.mu.Lock()
@@ -192,7 +257,13 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	}
 	now, noted := time.Now(), a.Level() >= format.Six
 	roster, retired, err := a.Roster(ctx)
-	if roster.UnixMS = now.UnixMilli(); err == nil && (noted || last.SinceMS != 0) {
+	if last.UnixMS == 0 { // nothing could stand in for what was not read
+		err = cmp.Or(err, roster.Unread.failure())
+	}
+	if roster.UnixMS = now.UnixMilli(); noted && a.Level() >= format.Six {
+		roster.SinceMS = cmp.Or(last.SinceMS, roster.UnixMS)
+	}
+	if err == nil {
 		err = roster.inherit(last, retired)
 	}
 	if err != nil {
@@ -205,5 +276,5 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 		}
 	}
 	a.savedRoster = roster
-	return roster, a.lineage.save(ctx, a.lineage.rosterPath(), roster)
+	return roster, cmp.Or(a.lineage.save(ctx, a.lineage.rosterPath(), roster), roster.Unread.failure())
 }

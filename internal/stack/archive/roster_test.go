@@ -32,7 +32,7 @@ func roll(t *testing.T, a *Archiver, held Roster, retired directory.Retirements)
 	held.Domains = domains
 	a.Roster = func(context.Context) (Roster, directory.Retirements, error) { return held, retired, nil }
 	saved, err := a.saveRoster(t.Context())
-	require.NoError(t, err)
+	require.Equal(t, held.Unread != nil, err != nil, err)
 	require.Equal(t, rosterEvery, saved.pause())
 	read, err := a.lineage.Roster(t.Context())
 	require.NoError(t, err)
@@ -62,12 +62,7 @@ func fates(t *testing.T, a *Archiver, roster Roster) map[app.ID]Fate {
 
 func TestTheRosterKeepsWhatNobodyRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var tokens [][]byte
-		for _, name := range []string{"lost", "revoked"} {
-			exported, err := cbor.Marshal(map[int]any{1: token.Grant{Name: name}})
-			require.NoError(t, err)
-			tokens = append(tokens, exported)
-		}
+		tokens := exportedTokens(t, "lost", "revoked")
 		a := archiverInFolder(t)
 		storePoints(t, a, "lost.a", "gone.a")
 		roll(t, a, Roster{
@@ -118,11 +113,7 @@ func TestALostTokenLosesAnAppThatIsDestroyedLater(t *testing.T) {
 		a := archiverInFolder(t)
 		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true, "blog.a": true}, Tokens: [][]byte{exported}}, nil)
 		roster := roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true, "blog.a": true}}, directory.Retirements{"app/shop": {"shop.a"}})
-		var kept struct {
-			Grant token.Grant `cbor:"1,keyasint"`
-		}
-		require.NoError(t, cbor.Unmarshal(roster.Tokens[0], &kept))
-		require.Equal(t, []string{"blog"}, kept.Grant.Apps)
+		require.Equal(t, []string{"blog"}, grantOf(t, roster.Tokens[0]).Apps)
 	})
 }
 
@@ -130,8 +121,77 @@ func TestAnAppThatHasItsNameAgainIsNotDestroyed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := archiverInFolder(t)
 		storePoints(t, a, "shop.a")
-		roll(t, a, Roster{}, directory.Retirements{"app/shop": {"shop.a", "shop.copy"}})
+		roll(t, a, Roster{}, directory.Retirements{"app/shop": {"origin:shop.a", "shop.copy"}})
 		require.Equal(t, Live, fates(t, a, roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true}}, nil))["shop.a"])
 		require.Equal(t, Lost, fates(t, a, roll(t, a, Roster{}, nil))["shop.a"])
 	})
+}
+
+func TestAShardThatHasForgottenADestructionDoesNotUndoIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		exported, err := cbor.Marshal(map[int]any{1: token.Grant{Name: "former", Apps: []string{"shop"}}})
+		require.NoError(t, err)
+		a := archiverInFolder(t)
+		storePoints(t, a, "shop.a", "shop.b")
+		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true}, Domains: map[string]app.ID{"shop.example": "shop.b"}}, directory.Retirements{"app/shop": {"shop.a"}})
+		for range 2 {
+			roster := roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true}, Domains: map[string]app.ID{"shop.example": "shop.a"}, Tokens: [][]byte{exported}}, nil)
+			require.Equal(t, map[app.ID]Fate{"shop.a": Destroyed, "shop.b": Lost}, fates(t, a, roster))
+			require.Equal(t, map[string]app.ID{"shop.example": "shop.b"}, roster.Domains)
+			require.Empty(t, grantOf(t, roster.Tokens[0]).Apps)
+		}
+	})
+}
+
+func grantOf(t *testing.T, exported []byte) token.Grant {
+	var kept struct {
+		Grant token.Grant `cbor:"1,keyasint"`
+	}
+	require.NoError(t, cbor.Unmarshal(exported, &kept))
+	return kept.Grant
+}
+
+func TestARosterKeepsWhatWasNotReadAsItWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tokens := exportedTokens(t, "stuck", "revoked")
+		a, unread := archiverInFolder(t), &Unread{Keys: []string{"app/stuck", "token/stuck", "domain/stuck.example"}}
+		a.Roster = func(context.Context) (Roster, directory.Retirements, error) { return Roster{Unread: unread}, nil, nil }
+		_, _ = a.saveRoster(t.Context())
+		_, err := a.lineage.Roster(t.Context())
+		require.ErrorIs(t, err, bucket.ErrMissing, "a first roster that lacks an app would keep it out of a restore")
+
+		whole := roll(t, a, Roster{Apps: map[app.ID]bool{"stuck.a": true}, Domains: map[string]app.ID{"stuck.example": "stuck.a"}, Tokens: tokens}, nil)
+		notes := directory.Retirements{"token/revoked": {"0000000000000000"}, "domain/stuck.example": {"stuck.a"}}
+		roster := roll(t, a, Roster{Apps: map[app.ID]bool{"new.a": true}, Unread: unread}, notes)
+		require.Equal(t, map[app.ID]bool{"stuck.a": true, "new.a": true}, roster.Apps)
+		require.Equal(t, whole.Domains, roster.Domains)
+		require.Equal(t, tokens[:1], roster.Tokens)
+		require.Empty(t, roster.LostTokens)
+	})
+}
+
+func TestWhatIsRemovedThroughAnEarlierReleaseThatJoinsLateStaysRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, level, tokens := archiverInFolder(t), format.Six, exportedTokens(t, "lost", "revoked")
+		a.Level = func() format.Level { return level }
+		kept := map[string]app.ID{"lost.example": "lost.a"}
+		roll(t, a, Roster{Apps: map[app.ID]bool{"lost.a": true}, Domains: kept, Tokens: tokens}, nil)
+		storePoints(t, a, "lost.a", "gone.a")
+		roll(t, a, Roster{Apps: map[app.ID]bool{"gone.a": true}, Domains: map[string]app.ID{"gone.example": "gone.a"}, Tokens: tokens[1:]}, nil)
+		for _, level = range []format.Level{format.Five, format.Five, format.Six, format.Six} {
+			roster := roll(t, a, Roster{}, nil)
+			require.Equal(t, tokens[:1], roster.Tokens)
+			require.Equal(t, map[app.ID]Fate{"lost.a": Lost, "gone.a": Unlisted}, fates(t, a, roster))
+			require.Equal(t, kept, roster.Domains)
+		}
+	})
+}
+
+func exportedTokens(t *testing.T, names ...string) (tokens [][]byte) {
+	for _, name := range names {
+		exported, err := cbor.Marshal(map[int]any{1: token.Grant{Name: name}})
+		require.NoError(t, err)
+		tokens = append(tokens, exported)
+	}
+	return tokens
 }

@@ -8,8 +8,8 @@ Status: partly fixed. Rank B.
 
 **Cause.** Apps read these files straight from the node's file system.
 
-**Done.** Sites check what they serve, and [a boot is checked](../fixed/damaged-release-boots.md). Wakes, a deploy's trial boot and commands are not, and a boot does not wait over a second for its check.
+**Done.** Sites check what they serve, and [a boot is checked](../fixed/damaged-release-boots.md). So are a deploy's trial boot and a command (`TestACommandAndARollbackHaveTheirFilesChecked`), and [what enters a persisted folder](../fixed/rollback-persists-damaged-file.md). Wakes are not, and a boot or command does not wait over a second for its check.
 
-**A way.** Only a check of each read closes the gap: fs-verity where the file system has it, or a mount that the node serves. Neither was attempted.
+**A way.** Only a check of each read closes the gap: fs-verity where the file system has it, or a mount that the node serves. The kernel that the tests run on lacks the first, and the second is a redesign.
 
 **Test.** `TestTheFolderOfAReleaseGivesNoDamagedByte` in `internal/stack/bundle` is expected to fail.
