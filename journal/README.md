@@ -300,6 +300,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
+| [late-old-node-undoes-removals](bugs/fixed/late-old-node-undoes-removals.md) | A | A restore undid what was revoked or destroyed through an earlier release that had joined late. | fixed |
 | [live-app-archived-as-destroyed](bugs/fixed/live-app-archived-as-destroyed.md) | A | The archive called a live app destroyed, and a whole restore left it out. | fixed |
 | [lone-clock-drops-marks](bugs/fixed/lone-clock-drops-marks.md) | A | A clock that jumped ahead dropped the marks of an app with one replica. | fixed |
 | [lone-voter-condemned](bugs/fixed/lone-voter-condemned.md) | A | A lone node gave up its replica for the empty one of a node that had just joined. | fixed |
@@ -335,6 +336,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
+| [stuck-shard-freezes-roster](bugs/fixed/stuck-shard-freezes-roster.md) | A | One shard without a quorum kept all revocations out of the archive. | fixed |
 | [sync-unseen-while-arming](bugs/fixed/sync-unseen-while-arming.md) | A | A `sync()` that a signal cut short went unseen, if another had come while the node's poll was being armed. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
 | [twin-deploy-claims-success](bugs/fixed/twin-deploy-claims-success.md) | A | An `env set` that was lost with its node reported success, because another got its version. | fixed |
@@ -435,6 +437,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dotenv-overrules-production](bugs/fixed/dotenv-overrules-production.md) | B | A developer's `.env` overruled `.env.production` in a build. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
 | [durable-switch-empties-cache](bugs/fixed/durable-switch-empties-cache.md) | B | A deploy that makes a cache durable empties it, and succeeds, if the disk is short or the installed Redis is an earlier one. | fixed |
+| [earlier-home-restores-with-old-cache](bugs/fixed/earlier-home-restores-with-old-cache.md) | B | In a half-finished upgrade, `restore` kept the old cache. | fixed |
 | [earlier-node-removes-domain](bugs/fixed/earlier-node-removes-domain.md) | B | A node of an earlier release that got back into an upgraded cluster could remove a domain that its app went on serving | fixed |
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
@@ -458,6 +461,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
+| [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
 | [namesake-stands-in](bugs/fixed/namesake-stands-in.md) | B | A restore gave back an earlier app of the same name, in place of a damaged one | fixed |
 | [next-page-goes-back](bugs/fixed/next-page-goes-back.md) | B | A page that Next.js had refreshed went back to that of build time at each boot. | fixed |
@@ -465,6 +469,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [no-start-booted-after-crash](bugs/fixed/no-start-booted-after-crash.md) | B | A crash during an import booted a release that was deployed with `--no-start`. | fixed |
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
+| [old-shard-undoes-destroy-in-archive](bugs/fixed/old-shard-undoes-destroy-in-archive.md) | B | After a shard was recovered from an old copy, the archive undid a `destroy`. | fixed |
 | [output-lost-silently](bugs/fixed/output-lost-silently.md) | B | `env list`, `logs` and `tokens create` succeeded though their output could not be written. | fixed |
 | [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
@@ -483,6 +488,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [request-overtakes-timer-query](bugs/fixed/request-overtakes-timer-query.md) | B | The first request after a wake overtook a due timer that waited for a query, and got the old value. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
+| [rollback-persists-damaged-file](bugs/fixed/rollback-persists-damaged-file.md) | B | A rollback copied a damaged file into a persisted folder, where it stayed. | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [scripts-differ-from-a-clone](bugs/fixed/scripts-differ-from-a-clone.md) | B | A Node app's scripts lacked npm's variables, and the tools of a nested project. | fixed |
