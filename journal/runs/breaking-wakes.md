@@ -31,7 +31,7 @@ No earlier test is newly skipped. The archive's new long test skips without Seaw
 
 ## Found
 
-- [A shared disk that other data has filled looks empty](../bugs/open/shared-disk-looks-empty.md).
+- [A shared disk that other data has filled looks empty](../bugs/fixed/shared-disk-looks-empty.md).
 - [A zombie's open `io` fails the wake](../bugs/fixed/reaped-stat-open-boots.md). By reading, it did before too.
 
 ## Held

@@ -17,6 +17,8 @@ const (
 	slackCount     = 12
 	slackDiskShare = 0.01
 	mostSlackBytes = 1 << 30
+	// A shared disk counts for at most so many times its free space, since other data may fill it.
+	mostSizeByFree = 2
 	// blur keeps the nodes that go by one report from all choosing the same lightest node.
 	blur = 0.3
 )
@@ -41,13 +43,15 @@ type gauge struct{ held, capacity, slack float64 }
 
 func (g gauge) level() float64 { return g.held / g.capacity }
 
+func sharesDisk(n member.Neighbour) bool { return n.Sharers > 1 && n.DiskBytes > 0 }
+
 // gauges sets replicas and bytes against the node's share of its disk, and wakes against that of its cores.
 func gauges(n member.Neighbour) [measures]gauge {
 	disk := max(n.FreeShare()+float64(n.Bytes), 1)
 	share := disk
-	if n.Sharers > 1 && n.DiskBytes > 0 { // else a node's share would grow with what it holds, and each move would call for more
+	if sharesDisk(n) { // else a node's share would grow with what it holds, and each move would call for more
 		disk = float64(n.DiskBytes)
-		share = disk / float64(n.Sharers)
+		share = min(disk, mostSizeByFree*float64(max(n.FreeBytes, 1))) / float64(n.Sharers)
 	}
 	return [measures]gauge{
 		replicas: {float64(n.Replicas), share, slackCount},
@@ -112,6 +116,10 @@ func Lighter(nodes []member.Neighbour) (targets []member.Neighbour) {
 // a difference that is past the tolerance without reversing it, and lowers the sum of the squares of all their levels.
 // So moves come to an end, even if a replica weighs a little more or less on its new node.
 func Relief(from, to member.Neighbour, w Weight) (relief float64) {
+	if from.Machine != to.Machine { // a shared disk is judged by the size that it will seem to have, or the replica would move back
+		from.FreeBytes += sharedBytes(from, w)
+		to.FreeBytes -= sharedBytes(to, w)
+	}
 	giver, taker, isNeeded := gauges(from), gauges(to), false
 	for m, moved := range [measures]float64{replicas: 1, bytes: float64(w.Bytes), wakes: float64(w.Wakes)} {
 		a, b := giver[m], taker[m]
@@ -124,6 +132,13 @@ func Relief(from, to member.Neighbour, w Weight) (relief float64) {
 		return 0
 	}
 	return max(relief, 0)
+}
+
+func sharedBytes(n member.Neighbour, w Weight) int64 {
+	if sharesDisk(n) {
+		return w.Bytes
+	}
+	return 0
 }
 
 // Shed returns the node that a replica had best move to, among the lighter ones that may take it. The relief is zero if there is none.

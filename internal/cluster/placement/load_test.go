@@ -78,6 +78,58 @@ func TestANodesShareOfADiskDoesNotGrowWithItsBytes(t *testing.T) {
 	require.NotEmpty(t, Lighter([]member.Neighbour{sharing(3, 1<<30), light}))
 }
 
+func TestANearlyFullSharedDiskDoesNotLookEmpty(t *testing.T) {
+	roomy, crowded := loaded(1, 100, 20<<30, 1), loaded(2, 100, 10<<30, 1)
+	roomy.FreeBytes, roomy.DiskBytes = 430<<30, 500<<30
+	crowded.FreeBytes, crowded.DiskBytes = 100<<30, 2000<<30
+	require.Empty(t, Lighter([]member.Neighbour{roomy, crowded}), "with one node on each disk")
+
+	roomy.Sharers, crowded.Sharers = 3, 3
+	require.Empty(t, Lighter([]member.Neighbour{roomy, crowded}))
+}
+
+func TestMovesBetweenSharedDisksComeToRest(t *testing.T) {
+	const machines, sharers, replicasEach = 3, 3, 30
+	for seed := range uint64(100) {
+		m := &model{random: rand.New(rand.NewPCG(seed, 0))}
+		m.grow(machines * sharers)
+		for i, n := range m.nodes {
+			n.Machine = fmt.Sprint(i / sharers)
+			n.Zone, n.Sharers, n.DiskBytes, n.mates, n.far = "", sharers, diskBytes, m.nodes, nil
+			for range m.random.IntN(2 * replicasEach) {
+				w := Weight{Bytes: 25 << 20 << m.random.IntN(10)}
+				n.add(w, +1)
+				n.weights = append(n.weights, w)
+			}
+		}
+		var roomBytes [machines]int64
+		measure := func() {
+			for i := range roomBytes {
+				nodes, heldBytes := m.nodes[i*sharers:][:sharers], int64(0)
+				for _, n := range nodes {
+					heldBytes += n.Bytes
+				}
+				if roomBytes[i] == 0 {
+					roomBytes[i] = heldBytes + 16<<30<<m.random.IntN(6)
+				}
+				for _, n := range nodes {
+					n.FreeBytes = roomBytes[i] - heldBytes
+					require.Positive(t, n.FreeBytes, "seed %d", seed)
+				}
+			}
+		}
+		for moves, before := 0, -1; before < moves; {
+			before = moves
+			for _, n := range m.nodes {
+				if measure(); m.shedOne(n) {
+					moves++
+				}
+			}
+			require.Less(t, moves, machines*sharers*replicasEach, "seed %d", seed)
+		}
+	}
+}
+
 // model is a fleet in three zones, whose nodes know their mates and three far nodes of their zone.
 type model struct {
 	random *rand.Rand
