@@ -107,6 +107,7 @@ type Repairer struct {
 	drain  drainOrders
 
 	refounding sync.Mutex
+	making     atomic.Pointer[directory.Shard] // by the holder of refounding
 	board      forkBoard
 	risks      atomic.Pointer[Risks]
 
@@ -170,6 +171,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, heldCall, r.serveHeld)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
 	peer.Handle(opts.Members.Peers, refoundCall, r.serveRefound)
+	peer.Handle(opts.Members.Peers, makersCall, r.serveMakers)
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
 	peer.Handle(opts.Members.Peers, crampsCall, r.serveCramps)
 	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -98,43 +97,6 @@ func (r *Repairer) serveSalvage(ctx context.Context, _ peer.ID, id group.ID) (st
 	r.Logger.Warn("recovered a group from this node's copy, on the operator's order; its last writes may be missing", "group", id)
 	_, err = r.resume(ctx, id, partner)
 	return struct{}{}, err
-}
-
-// refound has a shard made again. Every order goes to one node, so two at once cannot make two.
-func (r *Repairer) refound(ctx context.Context, shard directory.Shard) error {
-	maker := slices.Min(placement.IDs(r.Members.All()))
-	members, err := peer.Call[group.Members](ctx, r.Members.Peers, maker, refoundCall, shard)
-	if err != nil {
-		return fmt.Errorf("have %s make it again: %w", r.nameOf(maker), err)
-	}
-	r.Directory.Announce(shard, members)
-	return nil
-}
-
-func (r *Repairer) serveRefound(ctx context.Context, _ peer.ID, shard directory.Shard) (none group.Members, _ error) {
-	r.refounding.Lock()
-	defer r.refounding.Unlock()
-	id := shard.Group()
-	found, err := r.replicasOf(ctx, id)
-	if err != nil {
-		return none, err
-	}
-	switch s, stranded := r.judge(id, found); {
-	case !stranded || s.Survivor != 0:
-		return none, errors.New("it has a whole copy")
-	case len(s.Awaited) > 0:
-		return none, r.errAwaited(s.Awaited)
-	}
-	if err := r.forsake(ctx, id, slices.Collect(maps.Keys(found.replicas[id]))); err != nil {
-		return none, err
-	}
-	r.Reserve.Spend()
-	partner := r.partner()
-	if err := r.Groups.Refound(id, r.Directory.Announced(shard).Index, partner); err != nil {
-		return none, err
-	}
-	r.Logger.Warn("made a shard of the directory again, empty, on the operator's order", "group", id)
-	return r.resume(ctx, id, partner)
 }
 
 func (r *Repairer) forsake(ctx context.Context, id group.ID, nodes []peer.ID) error {

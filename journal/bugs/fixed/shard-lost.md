@@ -8,7 +8,7 @@ Noted by the developers, and reproduced at `5369cf9` by the tester of the cluste
 
 **Cause.** Recovery found groups through their replicas, and went on from one of them.
 
-**Fix.** It now judges all 64 shards. One with no whole copy, whose last known voters all answer or are removed, is made again, empty. Every such order goes to the node with the lowest ID,
+**Fix.** It now judges all 64 shards. One with no whole copy, whose last known voters all answer or are removed, is made again, empty. Every such order goes to [one node](shard-maker-is-down.md),
 which takes the census again, so two cannot make two. Damaged copies are [forsaken](../fixed/recover-refuses-damage.md) first. The new log begins 2^40 after the last known members, so no version is used twice.
 The apps then get their names back from their replicas, as after any recovery of a shard.
 

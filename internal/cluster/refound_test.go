@@ -1,0 +1,81 @@
+package cluster_test
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/group"
+)
+
+// splitByShard waits until the shards are where they belong, and returns one's nodes and the rest.
+func splitByShard(nodes []*node, shard directory.Shard) (holders, others []*node) {
+	eventually(nodes[0].t, func(c *assert.CollectT) {
+		for shard := range directory.Shard(directory.Shards) {
+			ring := placement.IDs(nodes[0].Members.From(member.Point("shard", uint64(shard)), placement.Copies))
+			for _, n := range nodes {
+				require.ElementsMatch(c, ring, n.Directory.Voters(shard))
+			}
+		}
+	})
+	for _, n := range nodes {
+		if slices.Contains(n.Directory.Voters(shard), n.id()) {
+			holders = append(holders, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return holders, others
+}
+
+// loseAShard removes all the nodes of one. It returns the others, lowest first.
+func loseAShard(t *testing.T) (_ directory.Shard, left []*node) {
+	const shard = 0
+	nodes := newNodes(t, 6)
+	start(nodes...)
+	lost, left := splitByShard(nodes, shard)
+	requireOnly(nodes)
+	for _, n := range lost {
+		n.stop()
+	}
+	require.NoError(t, left[0].Members.RemoveEverywhere(t.Context(), left[0].Directory.Voters(shard)...))
+	slices.SortFunc(left, func(a, b *node) int { return cmp.Compare(a.id(), b.id()) })
+	return shard, left
+}
+
+func TestAShardIsMadeAgainWhileTheLowestNodeIsDown(t *testing.T) {
+	shard, left := loseAShard(t)
+	lowest, via := left[0].id(), left[2]
+	left[0].stop()
+	via.awaitSilent(lowest)
+	require.NoError(t, via.recover(repair.Stranded{Group: shard.Group()}))
+}
+
+func TestOnlyOneOfSeveralNodesMakesAShardAgain(t *testing.T) {
+	shard, left := loseAShard(t)
+	var made atomic.Int32
+	order := func(n *node) {
+		if _, err := peer.Call[group.Members](t.Context(), n.Peers, n.id(), "repair.refound", shard); err == nil {
+			made.Add(1)
+		}
+	}
+	var orders sync.WaitGroup
+	for _, n := range left {
+		orders.Go(func() { order(n) })
+	}
+	orders.Wait()
+	for _, n := range left {
+		order(n)
+	}
+	require.EqualValues(t, 1, made.Load())
+}
