@@ -206,6 +206,7 @@ func (l *List) Touch() {
 func (l *List) persistLoop() {
 	failing, gap := false, counterGap
 	var lastExpiry time.Time
+	lastWell := time.Now()
 	for tick := 0; wait.For(l.ctx, gap); tick++ {
 		var err error
 		began := time.Now()
@@ -217,6 +218,11 @@ func (l *List) persistLoop() {
 		if l.touched.Swap(false) {
 			err = l.identity.raiseCounter()
 			l.wakeProbes()
+		}
+		if !isRefusal(err) {
+			lastWell = time.Now()
+		} else if l.Touch(); began.Sub(lastWell) > unwritableGaps*l.cfg.ProbeGap && l.isReplaceable() {
+			l.cancel(fmt.Errorf("%w: %w", errUnwritable, err))
 		}
 		if tick%witnessedSaveTicks == 0 {
 			err = errors.Join(err, l.identity.flush())

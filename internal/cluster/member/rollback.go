@@ -81,7 +81,9 @@ func (l *List) checkDisk(ctx context.Context) error {
 		return err
 	}
 	l.identity.doubted.Store(false)
-	if err := l.identity.raiseCounter(); err != nil {
+	if err := l.identity.raiseCounter(); isRefusal(err) && l.isReplaceable() {
+		return fmt.Errorf("%w: %w", errUnwritable, err)
+	} else if err != nil {
 		l.cfg.Logger.Warn("could not raise the disk's counter", "error", err)
 		return nil
 	}

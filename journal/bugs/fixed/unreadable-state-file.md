@@ -9,7 +9,7 @@ Status: fixed. Rank C2.
 **Fix.** Three reads 100 ms apart that fail with a disk fault now count as damage, for every state file. One would not do: a blip of shared storage could then condemn every replica at once.
 A home that cannot open its volume gives the stack to another node.
 
-**What remains.** A disk that fails writes, and no reads, still only pauses its replica.
+A disk that fails writes, and no reads, [stops its node](unwritable-node-stays-up.md).
 
 **Cost.** 200 ms before such a file is given up.
 
