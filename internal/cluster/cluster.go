@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/cluster/standstill"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/marks"
@@ -59,6 +60,8 @@ type Config struct {
 	Weigh func(id app.ID) placement.Weight
 	// MarksDir, if set, stands in for marks.Dir.
 	MarksDir string
+	// Clock, if set, stands in for the machine's.
+	Clock standstill.Clock
 	// FS, if set, holds the logs.
 	FS disk.FS
 	// Reserve, if set, has room for the node's own files when its disk is full.
@@ -95,18 +98,21 @@ const (
 func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	groupsDir := filepath.Join(cfg.Dir, "groups")
-	room := newRoom(cfg.Dir)
+	room, watch := newRoom(cfg.Dir), standstill.New(cfg.Clock)
 	members, err := member.Start(ctx, member.Config{
 		Dir: cfg.Dir, GuardedDir: groupsDir, Key: cfg.Key, KeyFile: cfg.KeyFile, KeyInDir: cfg.KeyInDir, Join: cfg.Join, Remove: cfg.Remove,
 		Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform,
 		PeerAddr: cfg.PeerAddr, Advertise: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr,
 		ProbeGap: cfg.ProbeGap, Reserve: cfg.Reserve, Logger: cfg.Logger,
-		Load: room.load,
+		Load: room.load, Prefacer: watch,
 	})
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Peers: members.Peers, Members: members, room: room, marks: openMarks(cfg, members.Peers.Self())}
+	c := &Cluster{Peers: members.Peers, Members: members, room: room}
+	if c.marks, err = watch.Begin(func() *marks.Table { return openMarks(cfg, c.Peers.Self()) }, members.Stop); err != nil {
+		return nil, errors.Join(err, members.Close())
+	}
 	var repairer atomic.Pointer[repair.Repairer]
 	onAdded := func() {
 		if r := repairer.Load(); r != nil {

@@ -61,7 +61,7 @@ func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.T
 	room.groups.Store(host)
 	go room.scale.run(members.Context(), host, cfg.Weigh)
 	receive := func(from peer.ID, payload []byte) {
-		if !members.Removed(from) {
+		if !members.Removed(from) && members.Context().Err() == nil {
 			host.Receive(from, payload)
 		}
 	}

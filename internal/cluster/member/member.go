@@ -55,6 +55,8 @@ type Config struct {
 
 	// Reserve, if set, has room for the list and the identity when the disk is full.
 	Reserve *statefile.Reserve
+	// Prefacer is that of peer.Options.
+	Prefacer peer.Prefacer
 	// Load reports this node's load to its neighbours.
 	Load func() Load
 	// ProbeGap is the time between probes of a healthy neighbour; zero means 3 s.
@@ -151,7 +153,7 @@ func open(cfg *Config) (*List, error) {
 		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr, Addresses: publishedAddresses(),
 	}
 	l.Peers, err = peer.New(peer.Options{
-		Self: id, Key: cfg.Key, Listener: listener, Resolve: l.address, Starting: true, Seed: l.listsItself(), Shun: l.Removed,
+		Self: id, Key: cfg.Key, Listener: listener, Resolve: l.address, Starting: true, Seed: l.listsItself(), Shun: l.Removed, Prefacer: cfg.Prefacer,
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
@@ -257,6 +259,9 @@ func (l *List) FinishFounding() error {
 
 // Context ends when the node must stop. Its cause says why.
 func (l *List) Context() context.Context { return l.ctx }
+
+// Stop ends Context.
+func (l *List) Stop(cause error) { l.cancel(cause) }
 
 // Close stops probing and closes the transport. The node stays a member.
 func (l *List) Close() error {

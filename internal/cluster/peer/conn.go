@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,7 @@ type conn struct {
 	watchers  int
 	early     []byte    // see Herald
 	keptUntil time.Time // see Keep
+	prefaced  time.Time
 
 	timer       *time.Timer
 	ticking     bool // the timer counts silence; otherwise it waits for the idle timeout
@@ -114,6 +116,9 @@ func (c *conn) attach(tc *tls.Conn) error {
 	defer wait.Notify(c.drained)
 	if err := errors.Join(c.ctx.Err(), c.sock.unblock()); err != nil {
 		return err
+	}
+	if f, isDue := c.duePreface(); isDue {
+		c.scratch = slices.Concat(f.appendHead(nil), f.body, c.scratch)
 	}
 	if len(c.scratch) == 0 {
 		return nil
@@ -230,6 +235,9 @@ func (c *conn) tick() {
 	heard := reads != c.readsAtTick
 	if heard {
 		c.readsAtTick, c.silentTicks, c.unanswered = reads, 0, false
+		if f, isDue := c.duePreface(); isDue {
+			_ = c.write(f) // the next will do
+		}
 	}
 	needed := len(c.awaited) > 0 || c.watchers > 0 || len(c.bulk.messages) > 0
 	if !needed && !c.saidBye && (c.heardBye || !c.ticking && time.Now().After(c.keptUntil)) {

@@ -59,6 +59,8 @@ type Options struct {
 	Seed bool
 	// Shun, if set, names nodes that get answers but no other traffic. It must not block.
 	Shun func(ID) bool
+	// Prefacer may be nil.
+	Prefacer Prefacer
 	// Starting makes the node fail Ping until SetReady is called.
 	Starting bool
 	// Silence is how long a node in use may say nothing before it counts as gone,
@@ -118,6 +120,9 @@ func New(opts Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.ready.Store(!opts.Starting)
 	Handle(t, pingCall, func(context.Context, ID, struct{}) (bool, error) { return t.ready.Load(), nil })
+	if opts.Prefacer != nil {
+		t.OnMessage(prefaceChannel, opts.Prefacer.HearPreface)
+	}
 	go t.acceptLoop()
 	return t, nil
 }

@@ -128,10 +128,24 @@ func (t *Table) Put(key string, value Value) error {
 	}
 	_, err := t.file.WriteAt(raw, r.offset)
 	if err != nil {
-		err = errors.Join(err, os.Remove(t.file.Name()), t.file.Close())
-		t.file = nil
+		err = errors.Join(err, t.dropFile())
 	}
 	return err
+}
+
+// Disown leaves the next process no marks.
+func (t *Table) Disown() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.dropFile()
+}
+
+func (t *Table) dropFile() error {
+	file := t.file
+	if t.file = nil; file == nil {
+		return nil
+	}
+	return errors.Join(os.Remove(file.Name()), file.Close())
 }
 
 // Close leaves the file for the next process.
