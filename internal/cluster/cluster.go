@@ -119,6 +119,10 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 			r.Nudge()
 		}
 	}
+	former, err := keepYielded(groupsDir)
+	if err != nil {
+		cfg.Logger.Warn("could not go through the replicas that were set aside; the next start tries again", "error", err)
+	}
 	registry := &registry{ready: make(chan struct{})}
 	if c.Groups, err = startGroups(cfg, groupsDir, members, c.marks, room, registry, onAdded); err != nil {
 		return nil, errors.Join(err, c.marks.Close(), members.Close())
@@ -137,6 +141,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	})
 	repairer.Store(c.Repair)
 	go c.Directory.KeepInTouch()
+	go c.reclaim(former)
 	return c, nil
 }
 

@@ -23,9 +23,6 @@ const (
 
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
 func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.Table, room *room, registry group.Registry, onAdded func()) (*group.Host, error) {
-	if err := keepYieldedStacks(dir); err != nil {
-		cfg.Logger.Warn("could not keep the apps of a second cluster as forks; the next start tries again", "error", err)
-	}
 	peers := members.Peers
 	reweighing := func(tell func(app.ID)) func(group.ID) {
 		return func(id group.ID) {

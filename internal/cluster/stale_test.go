@@ -80,3 +80,29 @@ func TestAReplicaThatMissedADestructionIsNotRecovered(t *testing.T) {
 	require.Error(t, away.recover(repair.Stranded{Group: id, Survivor: away.id()}))
 	eventually(t, func(c *assert.CollectT) { require.False(c, away.Groups.Holds(id)) })
 }
+
+func TestWhatTwoRemovedNodesWroteIsKeptAsAFork(t *testing.T) {
+	nodes := newNodes(t, 5)
+	pinReplicas(nodes)
+	start(nodes...)
+	busy, idle := deployOn("busy", nodes[:3]...), deployOn("idle", nodes[:3]...)
+	pair, survivor, via := nodes[:2], nodes[2], nodes[3]
+	survivor.write(busy.ID, "on all three")
+	survivor.write(idle.ID, "on all three")
+	requireOnly(nodes, busy, idle)
+	requireStored(nodes)
+	survivor.stop()
+	pair[0].write(busy.ID, "on two")
+	pair[1].requireHas(busy.ID, "on two")
+	pair[0].stop()
+	pair[1].stop()
+	start(survivor)
+	require.NoError(t, via.Members.RemoveEverywhere(t.Context(), busy.Replicas[:2]...))
+	start(pair...) // before the recovery, which alone parts the histories
+	all, _ := via.stranded(busy.ID)
+	for _, s := range slices.Backward(all) {
+		require.NoError(t, via.recover(s))
+	}
+	eventually(t, func(c *assert.CollectT) { require.Len(c, via.Repair.ForksOf(directory.GroupID(busy.ID)), 2) })
+	require.Len(t, via.Repair.Forks(), 2)
+}

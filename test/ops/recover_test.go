@@ -59,6 +59,15 @@ func TestRecoveryGoesOnFromTheLastCopyWithoutItsImages(t *testing.T) {
 		require.Equal(t, counters{2 + i, 2 + i, 5 + i}, got)
 	}
 	c.Eventually("there are three replicas again", func() bool { return len(c.Status("hello").Replicas) == 3 })
+
+	var forks []client.Fork
+	c.Eventually("the write that only they had is reported", func() bool {
+		forks, _ = c.API(survivor).Forks(c.Context(), false)
+		return len(forks) == len(lost)
+	})
+	c.Tidewell("forks", "open", forks[0].ID, "theirs", "--yes")
+	c.GetPatiently(survivor, "theirs", "/").JSON(t, &got)
+	require.Equal(t, counters{1, 1, 5}, got)
 }
 
 func TestRecoveryWaitsUntilEveryLostNodeIsRemoved(t *testing.T) {

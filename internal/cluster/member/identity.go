@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,23 @@ func loadIdentity(dir string) (*identityFile, error) {
 }
 
 func discardedDir(dir string) string { return dir + ".discarded" }
+
+// DiscardedDirs returns the folders that this node's former selves have left.
+func DiscardedDirs(guardedDir string) (dirs []string, _ error) {
+	entries, err := os.ReadDir(filepath.Dir(guardedDir))
+	for _, entry := range entries {
+		if dir := filepath.Join(filepath.Dir(guardedDir), entry.Name()); entry.IsDir() && strings.HasPrefix(dir, discardedDir(guardedDir)) {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs, err
+}
+
+// IsOfSecondCluster reports whether one of those was set aside as its node yielded.
+func IsOfSecondCluster(dir string) bool {
+	var was identity
+	return identityFormat.Load(filepath.Join(dir, identityName), &was) == nil && was.YieldTo != ""
+}
 
 // discard sets a folder aside in one step, identity and all. It may have the only copy
 // of some writes, so only the operator deletes it.

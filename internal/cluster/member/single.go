@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"tidewell/internal/store/statefile"
 )
@@ -43,17 +42,4 @@ func (l *List) checkNeverHadMembers() error {
 		return nil
 	}
 	return fmt.Errorf("this node has had members: give a running node's address to --join, or delete %s to found a new cluster", path)
-}
-
-// YieldedDirs returns the folders that were set aside because they were of a second cluster.
-func YieldedDirs(guardedDir string) (dirs []string, _ error) {
-	entries, err := os.ReadDir(filepath.Dir(guardedDir))
-	for _, entry := range entries {
-		var was identity
-		dir := filepath.Join(filepath.Dir(guardedDir), entry.Name())
-		if strings.HasPrefix(dir, discardedDir(guardedDir)) && identityFormat.Load(filepath.Join(dir, identityName), &was) == nil && was.YieldTo != "" {
-			dirs = append(dirs, dir)
-		}
-	}
-	return dirs, err
 }

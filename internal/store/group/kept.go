@@ -147,12 +147,24 @@ func (s *slot) spare(own wal.Contents, successor wire.Status) error {
 	}
 	// Those that shared its history may be dormant, and a quorum.
 	s.host.checks.add(s.id, slices.DeleteFunc(own.Members.All(), func(id peer.ID) bool { return id == s.host.opts.Self })...)
-	status := *storedStatus(&own)
-	status.LastWrite = own.LastData() // nobody misses a repair
-	if _, harmless := coveredBy(status, successor); harmless {
+	if !hasLostWrites(own, successor) {
 		return nil
 	}
 	return s.setAside()
+}
+
+func hasLostWrites(own wal.Contents, successor wire.Status) bool {
+	status := *storedStatus(&own)
+	status.LastWrite = own.LastData() // nobody misses a repair
+	_, harmless := coveredBy(status, successor)
+	return !harmless && own.Lineage().Forked(successor.Lineage())
+}
+
+// noteSetAside needs s.mu.
+func (s *slot) noteSetAside(f Fork) {
+	s.host.opts.Logger.Error("replica has writes that its group has lost, and is set aside: see `tidewell forks`", "group", s.id, "copy", f.Name())
+	s.kept = append(s.kept, f)
+	s.host.tellForks()
 }
 
 // setAside is discard, but keeps the folder.
@@ -162,12 +174,11 @@ func (s *slot) setAside() error {
 	if err := opts.FS.Rename(s.path(""), s.host.forkPath(f)); err != nil {
 		return fmt.Errorf("set replica aside: %w", err)
 	}
-	opts.Logger.Error("replica has writes that its group has lost, and is set aside: see `tidewell forks`", "group", s.id, "copy", f.Name())
 	s.mu.Lock()
 	s.forget()
-	s.kept, s.missed, s.mandate = append(s.kept, f), nil, core.Mandate{}
+	s.missed, s.mandate = nil, core.Mandate{}
+	s.noteSetAside(f)
 	s.mu.Unlock()
-	s.host.tellForks()
 	if opts.OnRemoved != nil {
 		opts.OnRemoved(s.id) // what the node has beside the replica is of the other history too
 	}

@@ -1,6 +1,6 @@
-# Two removed nodes that still run, cut off together, acknowledge writes that are then lost.
+# Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks.
 
-Status: open. Rank A.
+Status: partly fixed. Rank A.
 
 Found by the developers and a tester, all models.
 
@@ -8,6 +8,12 @@ Found by the developers and a tester, all models.
 
 **Cause.** They are a quorum, and no word of the removal reaches them.
 
-**No fix within the promises.** They see exactly what they would if the third node had died, and then they must serve. A lease from a majority of all nodes would help only clusters of five or more, rest on clocks, and stop every stack on the small side of a partition. That was not attempted.
+**Fixed: the writes were out of reach.** They went to `groups.discarded`, which no verb could open. A node that has joined anew now compares each discarded replica with its stack, after any recovery, and one with writes that the stack lacks becomes a fork.
+That also serves a machine that was given up too soon, and one that ran on an old disk. An app that was destroyed, or has no name at that start, is passed over.
 
-**Test.** `TestTwoNodesThatWereGivenUpTakeNoWrite`, an expected failure.
+**The acknowledgement cannot be prevented.** The two receive exactly what they would if all the other nodes had died, and in a cluster of three they must then serve.
+A lease from most nodes would help only clusters of five or more, rest on clocks, and stop every stack on the small side of an ordinary partition. It was not built.
+
+**Cost.** Each start asks the directory once for each discarded replica, in the background, until that folder is deleted.
+
+**Tests.** `TestWhatTwoRemovedNodesWroteIsKeptAsAFork` and `TestRecoveryGoesOnFromTheLastCopyWithoutItsImages`. `TestTwoNodesThatWereGivenUpTakeNoWrite` is an expected failure.

@@ -1,6 +1,6 @@
-# A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes.
+# A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away.
 
-Status: open. Rank A.
+Status: partly fixed. Rank A.
 
 Found by the developers, who are models, by reading.
 
@@ -8,6 +8,19 @@ Found by the developers, who are models, by reading.
 
 **Cause.** The [marks](../../design/old-disks.md) that give an old disk away go back with the memory.
 
-**No fix within the promises.** To itself and to the third node, that machine is one that was paused while the second died. Refusing it would mean that no stack outlives the loss of one node. A hypervisor's generation counter could tell, where there is one; that was not attempted.
+**Fix.** So does the machine's time since boot, unless the hypervisor advances it. Each connection now begins with that time, and a node keeps beside its marks how far each peer leads it.
+If a lead has grown by over 30 s and a thousandth of the time since, the node deletes its marks and exits, before it reads a message of that peer. Its next start is as after a reboot. A paused process and a step of the wall clock change no lead.
 
-**Test.** `TestASnapshotWithTheMemoryLosesNoWrite`, an expected failure.
+| Other ways | Why not |
+|---|---|
+| Compare on probes | A commit can come first |
+| A gap in the node's own ticks | A resumed machine sees none, and a paused process does |
+| Doubt the logs, and go on running | A leader would keep a term in which it has forgotten entries |
+| The hypervisor's generation counter | It could not be tried without one |
+
+**Cost.** A machine that its hypervisor only froze for 30 s restarts its node, and waits for a stack's other two. A machine whose time since boot leaps ahead would do that to all its peers, once.
+
+**Still open.** Nothing shows if the hypervisor advances the clock, the snapshot is under 30 s old, the third node was resumed too, or it shares the machine or runs `62b2aab3`. To itself and to the third node, the machine is then one that was paused while the second died,
+and refusing it would mean that no stack outlives the loss of one node. The tests stand in for the clock: no real snapshot was resumed.
+
+**Tests.** `TestAMachineThatStoodStillWaitsAsAfterAReboot` and `TestOnlyALeadThatLeapsStopsTheNode`. `TestASnapshotWithTheMemoryLosesNoWrite` is an expected failure.

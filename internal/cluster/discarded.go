@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/wire"
+	"tidewell/internal/store/statefile"
+	"tidewell/internal/wait"
+)
+
+// discarded is a stack's replica that this node had before it joined anew. If it has writes
+// that the cluster lacks it becomes a fork, which is reported and can be opened.
+type discarded struct {
+	id              group.ID
+	dir             string
+	ofSecondCluster bool
+}
+
+func listDiscarded(groupsDir string) (replicas []discarded, _ error) {
+	dirs, failed := member.DiscardedDirs(groupsDir)
+	for _, dir := range dirs {
+		entries, err := os.ReadDir(dir)
+		failed = errors.Join(failed, err)
+		ofSecondCluster := member.IsOfSecondCluster(dir)
+		for _, entry := range entries {
+			id := group.ID(entry.Name())
+			if _, isStack := directory.StackOf(id); isStack && wire.CheckGroup(entry.Name()) == nil {
+				replicas = append(replicas, discarded{id, filepath.Join(dir, entry.Name()), ofSecondCluster})
+			}
+		}
+	}
+	return replicas, failed
+}
+
+// keepYielded makes forks of a second cluster's stacks, before the groups start. It returns the other replicas.
+func keepYielded(groupsDir string) (others []discarded, _ error) {
+	replicas, failed := listDiscarded(groupsDir)
+	for _, old := range replicas {
+		if !old.ofSecondCluster {
+			others = append(others, old)
+			continue
+		}
+		fork := group.Fork{Group: old.id, Kind: group.SetAside, UnixMilli: time.Now().UnixMilli()}
+		failed = errors.Join(failed, os.Rename(old.dir, filepath.Join(groupsDir, fork.Name())), statefile.SyncDir(groupsDir))
+	}
+	return others, failed
+}
+
+// reclaim compares each replica with its stack as that is now. A stack that has no name is passed over.
+func (c *Cluster) reclaim(replicas []discarded) {
+	ctx := c.Context()
+	for gap := time.Second / 4; len(replicas) > 0 && wait.For(ctx, gap); gap = min(2*gap, time.Minute) {
+		replicas = slices.DeleteFunc(replicas, func(old discarded) bool {
+			listed, err := c.Directory.Locate(ctx, old.id)
+			return err == nil && (len(listed.Voters) == 0 || c.Groups.Reclaim(ctx, old.id, old.dir, listed.Voters) == nil)
+		})
+	}
+}
