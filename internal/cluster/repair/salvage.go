@@ -150,7 +150,8 @@ func (r *Repairer) resume(ctx context.Context, id group.ID, partner peer.ID) (gr
 	defer g.Close()
 	ctx, stop := r.whileAnswering(ctx, partner)
 	defer stop()
-	if err := g.Lead(ctx); err != nil {
+	err = g.Lead(ctx)
+	if _, behind := errors.AsType[*group.Behind](err); err != nil && !behind { // a node that is ahead has a copy
 		return group.Members{}, fmt.Errorf("wait for a second copy on %s: %w", r.nameOf(partner), err)
 	}
 	members := g.Members()
