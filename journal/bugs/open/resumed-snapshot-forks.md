@@ -21,6 +21,6 @@ If a lead has grown by over 30 s and a thousandth of the time since, the node de
 **Cost.** A machine that its hypervisor only froze for 30 s restarts its node, and waits for a stack's other two. A machine whose time since boot leaps ahead would do that to all its peers, once.
 
 **Still open.** Nothing shows if the hypervisor advances the clock, the snapshot is under 30 s old, the third node was resumed too, or it shares the machine or runs `62b2aab3`. To itself and to the third node, the machine is then one that was paused while the second died,
-and refusing it would mean that no stack outlives the loss of one node. The tests stand in for the clock: no real snapshot was resumed.
+and refusing it would mean that no stack outlives the loss of one node. The tests stand in for the clock, and one run of three real nodes set it back by a time namespace. No real snapshot was resumed.
 
 **Tests.** `TestAMachineThatStoodStillWaitsAsAfterAReboot` and `TestOnlyALeadThatLeapsStopsTheNode`. `TestASnapshotWithTheMemoryLosesNoWrite` is an expected failure.
