@@ -174,8 +174,8 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
-| [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that are then lost. | open |
-| [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes. | open |
+| [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks. | partly fixed |
+| [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away. | partly fixed |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived. | partly fixed |
 | [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed whose whole machine is installed again while it is cut off founds a second cluster, whose apps later become forks. | partly fixed |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
@@ -224,8 +224,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [own-srid-fails-backups](bugs/open/own-srid-fails-backups.md) | C | A PostGIS database gets no backup if a `geography` or generated column uses an SRID of its own. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
-| [shard-maker-is-down](bugs/open/shard-maker-is-down.md) | C | A shard with no copy left cannot be made again while the node with the lowest ID is down. | open |
-| [shared-disk-looks-empty](bugs/open/shared-disk-looks-empty.md) | C | Where several nodes share a disk that other data has nearly filled, replicas go on moving to it until it is cramped. | open |
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for sidekiq-cron, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | open |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
@@ -659,6 +657,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
 | [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
+| [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
@@ -682,6 +681,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [reboot-behind-cut-link](bugs/fixed/reboot-behind-cut-link.md) | C | A home that rebooted behind a cut link kept its apps down. | fixed |
 | [recheck-deadlocks-node](bugs/fixed/recheck-deadlocks-node.md) | C | One bad block could deadlock a node, which then ignored SIGTERM. | fixed |
 | [recover-after-remove](bugs/fixed/recover-after-remove.md) | C | `recover` through another node, straight after `remove`, said that the removed nodes must be removed. | fixed |
+| [recover-fails-when-overtaken](bugs/fixed/recover-fails-when-overtaken.md) | C | `recover` could report a failure for a group that it had recovered. | fixed |
 | [recover-picks-full-partner](bugs/fixed/recover-picks-full-partner.md) | C | `recover` paired a survivor with a full node although another had room. | fixed |
 | [redis-timeout-counts-sleep](bugs/fixed/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | fixed |
 | [ref-breaks-relative-submodule](bugs/fixed/ref-breaks-relative-submodule.md) | C | `deploy FOLDER --ref` failed on a submodule with a relative URL. | fixed |
@@ -697,7 +697,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [same-as-plain-linux](bugs/fixed/same-as-plain-linux.md) | C | Late times of access, locks on shared files and visitors from the proxy's address are as on plain Linux or behind nginx. | closed |
 | [saved-image-cannot-wake](bugs/fixed/saved-image-cannot-wake.md) | C | A save took state that no wake could rebuild, so the app lost its memory with no stop signal. | fixed |
 | [second-cell-loses-overlay](bugs/fixed/second-cell-loses-overlay.md) | C | An app that started beside a command could see new device numbers on its release's files after a wake. | fixed |
+| [shard-maker-is-down](bugs/fixed/shard-maker-is-down.md) | C | A shard with no copy left could not be made again while the node with the lowest ID was down. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
+| [shared-disk-looks-empty](bugs/fixed/shared-disk-looks-empty.md) | C | Where several nodes shared a disk that other data had nearly filled, replicas went on moving to it until it was cramped. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
@@ -722,6 +724,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
 | [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
+| [unwritable-node-stays-up](bugs/fixed/unwritable-node-stays-up.md) | C | A node whose disk refused writes stayed up, so its stacks stayed on two copies. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [volume-in-data-missing](bugs/fixed/volume-in-data-missing.md) | C | An image's `VOLUME /data/uploads` was not there. | fixed |
