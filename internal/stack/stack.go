@@ -120,6 +120,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, withdrawCall, m.serveWithdraw)
 	peer.Handle(m.Peers, handsOverCall, m.serveHandsOver)
 	peer.Handle(m.Peers, stoppingCall, m.serveStopping)
+	peer.Handle(m.Peers, closingCall, m.serveClosing)
 	peer.Handle(m.Peers, expectCall, m.serveExpect)
 	peer.Handle(m.Peers, diskDelayCall, m.serveDiskDelay)
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)

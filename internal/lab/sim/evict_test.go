@@ -76,6 +76,29 @@ func TestNodesThatStopTogetherLetTheHomeSaveItsStack(t *testing.T) {
 	})
 }
 
+func TestNodesThatStopSecondsApartLetTheHomeSaveItsStack(t *testing.T) {
+	for _, apart := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 4 * time.Second} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			pass := l.admitOnNode1()
+			var stops sync.WaitGroup
+			for _, id := range []peer.ID{2, 3} {
+				stops.Go(func() { l.stopReplica(id) })
+				l.Sleep(apart)
+			}
+			pass.Done()
+			l.images.saveTime = 5 * time.Second
+			stops.Go(func() { l.stopHome(80 * time.Second) })
+			if l.Sleep(l.images.saveTime / 2); l.Node(3).Process() == nil {
+				l.Failf("with stops %v apart, the quorum ended before the save", apart)
+			}
+			stops.Wait()
+			l.Heal()
+			l.Sleep(time.Minute)
+			l.wake(1, 1, "image")
+		})
+	}
+}
+
 func TestANodeThatStopsAloneDoesNotWaitForAnAwakeStack(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		l.wake(1, 1, "image")

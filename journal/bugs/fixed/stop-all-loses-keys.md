@@ -9,11 +9,15 @@ Found by the tester of the core, a model. `5369cf9` has it too.
 **Cause.** Nodes that had no awake stack exited at once, so the home had no quorum to flush and seal.
 
 **Fix.** A node that has handed its own stacks over asks the homes of the other awake stacks that it holds whether they are stopping too, and stays until theirs are asleep or its grace ends. It waits half a second before it asks,
-since signals do not arrive at one instant. Nodes that are stopped further apart than that still take the quorum away first, which is a fault like any other.
+since signals do not arrive at one instant.
+
+With signals 0.7 s apart, apps still booted after 7 of 13 stops. So a node whose exit would end an awake stack's quorum, since another replica is gone or is stopping too, now waits 5 s for the home's signal.
+A stack with two replicas is left out, or each restart in a cluster of two would pay that. Stops that are further apart still take the quorum away first, which is a fault like any other.
+Having the home put the stack to sleep then was weighed: it cuts streams that outlast a short outage, and the next request wakes the stack again.
 
 **What this could harm.** Two nodes might wait for each other, but each says no once its own stacks are done; three real nodes with an awake app each stopped in 2 to 3 s. A rolling restart might wait for a busy home, but only one that is stopping counts.
 An earlier release does not know the question, which counts as no.
 
-**Cost.** A stop takes half a second longer if the node holds a stack that is awake elsewhere, and 2.5 s if that home is silent.
+**Cost.** A stop takes half a second longer if the node holds a stack that is awake elsewhere, and 5 to 9 s if that home is silent or the quorum would end.
 
-**Tests.** `TestNodesThatStopTogetherLetTheHomeSaveItsStack` and `TestANodeThatStopsAloneDoesNotWaitForAnAwakeStack` in `internal/lab/sim`. A first version looked only at the wake, and passed without the fix: a seal alone commits after the restart.
+**Tests.** `TestNodesThatStopSecondsApartLetTheHomeSaveItsStack`, `TestNodesThatStopTogetherLetTheHomeSaveItsStack` and `TestANodeThatStopsAloneDoesNotWaitForAnAwakeStack` in `internal/lab/sim`. A first version looked only at the wake, and passed without the fix: a seal alone commits after the restart.
