@@ -14,6 +14,11 @@ const (
 	maxHeldBytes = 3_600_000
 )
 
+// timeToRead returns how long a reader that has taken so much may need for what it still holds.
+func timeToRead(taken uint64) time.Duration {
+	return time.Duration(min(taken, maxHeldBytes)) * byteTime
+}
+
 // progress follows what the other end of a connection takes.
 type progress struct {
 	taken uint64
@@ -28,7 +33,7 @@ func (p *progress) stillFor(info unix.TCPInfo, now time.Time) time.Duration {
 	}
 	still := now.Sub(p.at)
 	if isFull := info.Snd_wnd < info.Snd_mss; isFull {
-		still -= time.Duration(min(p.taken, maxHeldBytes)) * byteTime
+		still -= timeToRead(p.taken)
 	}
 	return max(still, 0)
 }

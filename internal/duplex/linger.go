@@ -3,32 +3,67 @@ package duplex
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 )
 
 // Lingering returns a listener whose connections deliver what has been written, though they are closed first.
 // The kernel drops that as soon as the other end sends, as an HTTP/2 client does while it reads. Drop does not linger.
-func Lingering(inner net.Listener) net.Listener { return lingeringListener{inner} }
+// They may take a sixteenth of the process's descriptors, past which the oldest is left to the kernel.
+func Lingering(inner net.Listener) net.Listener {
+	var descriptors unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // it fails only for an unknown resource
+	return lingeringUpTo(inner, int(descriptors.Cur/16)+1)
+}
 
-type lingeringListener struct{ net.Listener }
+func lingeringUpTo(inner net.Listener, most int) lingeringListener {
+	closed, _ := lru.NewWithEvict(most, func(conn net.Conn, _ struct{}) { _ = conn.Close() }) // it fails only for a size below one
+	return lingeringListener{inner, closed}
+}
+
+type lingerers = lru.Cache[net.Conn, struct{}]
+
+type lingeringListener struct {
+	net.Listener
+	closed *lingerers
+}
 
 func (l lingeringListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		return lingeringConn{tcp}, nil
+		return &lingeringConn{TCPConn: tcp, closed: l.closed}, nil
 	}
 	return conn, err
 }
 
-type lingeringConn struct{ *net.TCPConn }
+type lingeringConn struct {
+	*net.TCPConn
+	closed  *lingerers
+	replies atomic.Bool
+}
 
-func (c lingeringConn) NetConn() net.Conn { return c.TCPConn }
+func (c *lingeringConn) NetConn() net.Conn { return c.TCPConn }
+
+// ExpectReplies says that the client of a Lingering listener sends as it reads, also while it reads only from its own socket.
+func ExpectReplies(conn net.Conn) {
+	switch c := conn.(type) {
+	case *lingeringConn:
+		c.replies.Store(true)
+	case interface{ NetConn() net.Conn }:
+		ExpectReplies(c.NetConn())
+	}
+}
 
 // Close leaves the delivery to a second descriptor, so that it ends reads and writes at once.
-func (c lingeringConn) Close() error {
-	if tcpInfo(c).Notsent_bytes == 0 || resetsOnClose(c) {
+func (c *lingeringConn) Close() error {
+	info, readTime := tcpInfo(c), HalfOpenTime
+	if c.replies.Load() && info.State == unix.BPF_TCP_ESTABLISHED {
+		readTime = max(readTime, timeToRead(info.Bytes_sent+uint64(info.Notsent_bytes)))
+	}
+	if info.Notsent_bytes == 0 && readTime == HalfOpenTime || resetsOnClose(c) {
 		return c.TCPConn.Close()
 	}
 	file, err := c.File()
@@ -39,21 +74,22 @@ func (c lingeringConn) Close() error {
 	_ = c.CloseWrite()
 	closeErr := c.TCPConn.Close() // first, as FileConn makes the socket block for a moment
 	if kept, err := net.FileConn(file); err == nil {
-		go linger(kept)
+		c.closed.Add(kept, struct{}{})
+		go c.linger(kept, readTime)
 	}
 	return closeErr
 }
 
-// linger drops what comes, until the other end has had HalfOpenTime to read the last bytes that it took.
-func linger(conn net.Conn) {
-	defer conn.Close()
+// linger drops what comes, until the other end has had readTime to read the last bytes that it took.
+func (c *lingeringConn) linger(conn net.Conn, readTime time.Duration) {
+	defer c.closed.Remove(conn)
 	silent := make(chan struct{})
 	go func() {
 		defer close(silent)
 		_, _ = io.Copy(io.Discard, conn)
 	}()
 	awaitDelivery(conn)
-	_ = conn.SetReadDeadline(time.Now().Add(HalfOpenTime))
+	_ = conn.SetReadDeadline(time.Now().Add(readTime))
 	<-silent
 }
 

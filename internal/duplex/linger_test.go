@@ -45,3 +45,33 @@ func TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads(t *testing.
 	_, err = io.Copy(io.Discard, client)
 	require.ErrorIs(t, err, syscall.ECONNRESET, "a failure stays a failure")
 }
+
+func TestAClientThatHoldsAWholeDownloadMayReplyUntilOthersNeedItsPlace(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := lingeringUpTo(inner, 1)
+	defer listener.Close()
+	closedAfterDownload := func() net.Conn {
+		const size = 200_000
+		client, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = client.Close() })
+		server, err := listener.Accept()
+		require.NoError(t, err)
+		ExpectReplies(Stream{Conn: server})
+		go func() { _, _ = server.Write(make([]byte, size)) }()
+		_, err = io.CopyN(io.Discard, client, size)
+		require.NoError(t, err)
+		require.NoError(t, server.Close())
+		return client
+	}
+	failsToReply := func(client net.Conn) func() bool {
+		return func() bool { _, err := client.Write([]byte("a window update")); return err != nil }
+	}
+	first := closedAfterDownload()
+	require.Never(t, failsToReply(first), 200*time.Millisecond, 10*time.Millisecond)
+	second := closedAfterDownload()
+	require.Eventually(t, failsToReply(first), 30*time.Second, 10*time.Millisecond)
+	require.NoError(t, second.Close())
+	require.Eventually(t, func() bool { return listener.closed.Len() == 0 }, 30*time.Second, 10*time.Millisecond)
+}

@@ -24,5 +24,5 @@ var bugs = []bug{
 	{"load/takeover_waits_for_follower.py", "slow-takeover.md", timed},
 	{"proxy/full_link_cuts_downloads.py", "full-link-cuts-downloads.md", slow},
 	{"proxy/h2_answer_waits_for_upload.py", "h2-answer-waits-for-upload.md", quick},
-	{"proxy/h2_tail_in_own_buffer.py", "h2-tail-is-cut.md", slow},
+	{"proxy/h2_tail_in_own_buffer.py", "../fixed/h2-tail-is-cut.md", fixed},
 }

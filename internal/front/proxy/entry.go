@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/duplex"
 	"tidewell/internal/front/line"
 	"tidewell/internal/front/route"
 	"tidewell/internal/stack"
@@ -28,6 +29,9 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !fitsHTTP1(r) {
 		x.report(x.answer(Invalid, http.StatusBadRequest, "The request's method, path or host is malformed."))
 		return
+	}
+	if r.ProtoMajor == 2 {
+		duplex.ExpectReplies(socketOf(r).conn)
 	}
 	x.caller = p.callerOf(r)
 	prepareRequest(r, p.opts.TrustedProxies)
@@ -123,7 +127,7 @@ func (p *Proxy) deliverTo(hold context.Context, x *exchange, target route.Target
 			x.home.Doubt()
 		}
 		if errors.Is(err, line.ErrOverloaded) && time.Since(x.began) < standingTime {
-			p.lobby.stand(hold, x.name)
+			p.lobby.stand(hold, x)
 		}
 		if !elsewhere || !x.rewind() || !wait.For(hold, time.Duration(tries)*retryGap) {
 			return err

@@ -27,20 +27,29 @@ const standingTime = 500 * time.Millisecond
 type lobby struct {
 	mu       sync.Mutex
 	total    int
-	standing int
-	room     int // for more open requests
+	standing int // by weight
+	room     int // for more open requests, by weight
 	parties  map[string]*party
 }
 
 // party is one app's requests in the lobby.
 type party struct {
-	seated, standing, open int
-	line                   atomic.Pointer[line.Line] // nil until they are a crowd
-	muteness               muteness
+	seated, open     int
+	weight, standing int                       // of those that are open, and of those that stand
+	line             atomic.Pointer[line.Line] // nil until they are a crowd
+	muteness         muteness
 }
 
 // requestBytes is about the memory that an open request takes on one node.
 const requestBytes = 64 << 10
+
+// weight is how much of the lobby's room a request takes. An HTTP/2 upload waits in this node's memory, up to its window.
+func (x *exchange) weight() int {
+	if x.streamed == nil || x.r.ProtoMajor == 1 {
+		return 1
+	}
+	return 1 + streamWindowBytes/requestBytes
+}
 
 // newLobby keeps a third of the descriptors for logs, volumes and images, and half of the memory, if that is known.
 // A request takes two descriptors.
@@ -54,7 +63,7 @@ func newLobby(descriptors uint64, memoryBytes int64) *lobby {
 
 // enter gives the request a seat, or fails with errTooManyHeld.
 func (l *lobby) enter(hold context.Context, x *exchange) error {
-	if l.seat(x) || l.stand(hold, x.name) && l.seat(x) {
+	if l.seat(x) || l.stand(hold, x) && l.seat(x) {
 		return nil
 	}
 	return errTooManyHeld
@@ -64,12 +73,13 @@ func (l *lobby) seat(x *exchange) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p := l.partyOf(x.name)
-	if l.total >= MaxHeld || p.seated >= MaxHeldPerApp || !isFairShare(p.open, l.room) {
+	if l.total >= MaxHeld || p.seated >= MaxHeldPerApp || !isFairShare(p.weight, l.room) {
 		l.forgetIfEmpty(x.name, p)
 		return false
 	}
 	x.seated, x.party, x.company = true, p, p.open
-	l.total, l.room, p.seated, p.open = l.total+1, l.room-1, p.seated+1, p.open+1
+	l.total, p.seated, p.open = l.total+1, p.seated+1, p.open+1
+	l.room, p.weight = l.room-x.weight(), p.weight+x.weight()
 	return true
 }
 
@@ -77,19 +87,19 @@ func (l *lobby) seat(x *exchange) bool {
 func isFairShare(has, left int) bool { return has < 4*left }
 
 // stand waits for standingTime, unless too many do.
-func (l *lobby) stand(hold context.Context, name string) bool {
+func (l *lobby) stand(hold context.Context, x *exchange) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p := l.partyOf(name)
-	defer l.forgetIfEmpty(name, p)
-	if l.standing >= MaxHeld || !isFairShare(p.open+p.standing, l.room-l.standing) {
+	p := l.partyOf(x.name)
+	defer l.forgetIfEmpty(x.name, p)
+	if l.standing >= MaxHeld || !isFairShare(p.weight+p.standing, l.room-l.standing) {
 		return false
 	}
-	l.standing, p.standing = l.standing+1, p.standing+1
+	l.standing, p.standing = l.standing+x.weight(), p.standing+x.weight()
 	l.mu.Unlock()
 	wait.For(hold, standingTime)
 	l.mu.Lock()
-	l.standing, p.standing = l.standing-1, p.standing-1
+	l.standing, p.standing = l.standing-x.weight(), p.standing-x.weight()
 	return true
 }
 
@@ -113,7 +123,7 @@ func (l *lobby) forgetIfEmpty(name string, p *party) {
 func (l *lobby) roomForIdle() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.room * 9 / 4
+	return max(l.room, 0) * 9 / 4
 }
 
 // close ends what a successful enter began.
@@ -121,7 +131,7 @@ func (l *lobby) close(x *exchange) {
 	l.leave(x)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.room++
+	l.room, x.party.weight = l.room+x.weight(), x.party.weight-x.weight()
 	x.party.open--
 	l.forgetIfEmpty(x.name, x.party)
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"net/http"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -83,5 +84,26 @@ func TestAnAppThatAnswersNothingLeavesMemoryForTheNode(t *testing.T) {
 		require.Greater(t, open*requestBytes, memoryBytes/4)
 		require.Less(t, open*requestBytes, memoryBytes/2)
 		require.NoError(t, l.enter(t.Context(), &exchange{name: "neighbour"}))
+	})
+}
+
+func TestUnreadHTTP2UploadsLeaveMemoryForTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memoryBytes = 1 << 30
+		l := newLobby(1<<20, memoryBytes)
+		upload := func() *exchange {
+			return &exchange{name: "hung", r: &http.Request{ProtoMajor: 2}, streamed: new(streamedBody)}
+		}
+		room := l.room
+		var open []*exchange
+		for x := upload(); l.enter(t.Context(), x) == nil; x = upload() {
+			l.leave(x)
+			open = append(open, x)
+		}
+		require.Less(t, len(open)*(requestBytes+streamWindowBytes), memoryBytes/2)
+		for _, x := range open {
+			l.close(x)
+		}
+		require.Equal(t, room, l.room)
 	})
 }

@@ -1,11 +1,14 @@
-# A client that stops reading can hold a connection, and keep its stack awake, for an hour. One HTTP/2 connection can make a node hold 62 MiB.
+# A client that stops reading can hold a connection, and keep its stack awake, for an hour.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** the developers, who are models, by reading.
 
 **Cause.** A reader whose window is full [is given time](../fixed/last-words-lost.md) to read what it holds at 1 KB/s, since it cannot be told from one that has stopped. And [each HTTP/2 stream has its own window](../fixed/h2-upload-blocks.md), so that none blocks another.
 
-**A way.** A bound for the whole node, past which the connection that has been still longest is cut. Not attempted.
+**Fixed: the memory.** One connection's windows add up to 62 MiB, and nothing bounded their sum: each request counted as 64 KiB, so unread uploads could take twice the node's memory.
+An HTTP/2 upload of over 32 KiB now counts with its window, as five requests. One app can still have 1,300 of them for each GiB. Closed connections that linger [are bounded](../fixed/h2-tail-is-cut.md) too.
 
-**Test.** `TestAReaderThatTakesNothingForHalfAnHourIsGivenUp` is expected to fail. The memory has no test.
+**Left: the hour.** A shorter wait cuts the slow readers that it was made for, and gains nothing against a client that means harm, which need only keep a request open.
+
+**Tests.** `TestUnreadHTTP2UploadsLeaveMemoryForTheNode`. `TestAReaderThatTakesNothingForHalfAnHourIsGivenUp` is expected to fail.

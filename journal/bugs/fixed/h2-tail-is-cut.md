@@ -1,6 +1,6 @@
-# An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download.
+# An HTTP/2 client that needed over two minutes to read what was already in its own socket could fail before the end of a download.
 
-Status: partly fixed. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester of the clients and connectors, a model: `clients4/h2_tail_is_cut.py`. `5369cf9` has it too.
 
@@ -15,7 +15,8 @@ The tester's script was not rerun, for want of its `h2` package. A client that d
 **What it could harm.** A client that has stopped reading keeps a descriptor for up to an hour more, though no stack awake. A connection that is cut for a failure does not linger, so that it still ends with a reset.
 Nothing lingers once the node has stopped.
 
-**What remains.** A second tester, a model, gave the client a buffer that holds the whole tail. With nothing unsent the connection does not linger, so a later window update fails, and the client gives up with an error.
-The node cannot see what a client has read. To linger after every close would hold a descriptor for each, and change how refused uploads end. That was not tried.
+**A buffer that holds the whole tail,** found by a second tester, a model. With nothing unsent the connection did not linger, so a later window update failed.
+The node cannot see what a client has read. So an HTTP/2 connection now lingers until its client closes, or has had the time to read all of it at 1 KB/s, up to an hour. One that has carried under 60 KB does not, nor one of HTTP/1, whose refused uploads end as before.
+The connections that linger on a port may take a sixteenth of the node's descriptors. Past that the oldest is closed.
 
-**Test.** `TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads`. `proxy/h2_tail_in_own_buffer.py` in `test/known` shows what remains, and is expected to fail.
+**Tests.** `TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads`, `TestAClientThatHoldsAWholeDownloadMayReplyUntilOthersNeedItsPlace`, and `proxy/h2_tail_in_own_buffer.py` in `test/known`.
