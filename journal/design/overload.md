@@ -53,7 +53,7 @@ This ends the flake but not [what it showed](../bugs/open/limit-wanders-beside-s
 | No descriptors left | Idle connections of visitors were not counted | They get what open requests leave of three quarters, and the app with most loses its oldest. A third was tried first: it closed so many that the tester's script ran out of descriptors itself |
 
 A node whose streams are all idle still cannot tell a full link from a dead home, and cuts them after 3 s.
-The kernel itself still [gives a few downloads up](../bugs/open/full-link-cuts-downloads.md).
+The kernel itself still [gives a few downloads up](../bugs/fixed/full-link-cuts-downloads.md).
 
 ## Cost to an awake app
 

@@ -58,7 +58,7 @@ and a choice from lifecycle, backups, proxy, cluster, jobs and tenants. Each tha
 
 | Not right | What it said | Why |
 |---|---|---|
-| load/`full_link_cuts_neighbours` | **The bug**: 2 of the overloading app's 1,124 downloads were cut. The neighbour lost nothing | It fits [the open bug](../bugs/open/full-link-cuts-downloads.md), but was not traced. Two more runs and the control were right |
+| load/`full_link_cuts_neighbours` | **The bug**: 2 of the overloading app's 1,124 downloads were cut. The neighbour lost nothing | It fits [the open bug](../bugs/fixed/full-link-cuts-downloads.md), but was not traced. Two more runs and the control were right |
 | apps/`database_url_breaks_asyncpg` | **The bug**, as at `193cba1`. The control is right | [The URL keeps `sslmode`](../design/extensions.md) |
 | lifecycle/`reset_socket_fails_restart` | **The bug**: the app loses its memory, and the cache is kept | Outdated, as above |
 | apps/`folders_dated_1970`, images/`mremap_fails_after_wake` | They cannot tell | Outdated, as above. Their twins were not run |

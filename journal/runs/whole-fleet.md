@@ -46,7 +46,7 @@ The default `--repair-after` would have kept those out of this storm, but not ou
 | | State |
 |---|---|
 | Repair does not fill the disks | [Shown](../design/repair-brake.md#measured) for the outage. After it, the six-node case refused 9 inserts of 16, before placement was evened |
-| A crawler, the ports, certificates and systemd | [The testers' scripts](earlier-finds.md) say so, but for [the overloading app's own downloads](../bugs/open/full-link-cuts-downloads.md). That page does not name `tenant_spends_orders` |
+| A crawler, the ports, certificates and systemd | [The testers' scripts](earlier-finds.md) say so, but for [the overloading app's own downloads](../bugs/fixed/full-link-cuts-downloads.md). That page does not name `tenant_spends_orders` |
 | `overload` | [Met](../design/overload.md), in the short form on a quiet machine |
 | `far` | [Met](../design/round-trips.md) for wakes. An awake app takes 1.9 to 2.1 round trips, and 4.3 after a second's pause |
 | Two zones' outages in turn, on 66 nodes | [Shown](../design/repair-brake.md#measured) |

@@ -22,7 +22,7 @@ var bugs = []bug{
 	{"load/storm_misses_target.py", "wake-target-missed.md", timed},
 	{"load/stuck_read_hangs_alone.py", "../fixed/stuck-disk-hangs.md", fixed},
 	{"load/takeover_waits_for_follower.py", "slow-takeover.md", timed},
-	{"proxy/full_link_cuts_downloads.py", "full-link-cuts-downloads.md", slow},
+	{"proxy/full_link_cuts_downloads.py", "../fixed/full-link-cuts-downloads.md", fixed},
 	{"proxy/h2_answer_waits_for_upload.py", "h2-answer-waits-for-upload.md", quick},
 	{"proxy/h2_tail_in_own_buffer.py", "../fixed/h2-tail-is-cut.md", fixed},
 }
