@@ -145,6 +145,19 @@ func TestWebSocketMessagesPassTheGate(t *testing.T) {
 	})
 }
 
+func TestA204ReachesAnHTTP2ClientWithoutALength(t *testing.T) {
+	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		r := start(func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			_, _ = io.WriteString(conn, "HTTP/1.1 204 No Content\r\nContent-Length: 2\r\n\r\n{}")
+		})
+		resp, _ := r.postOverHTTP2()
+		require.Equal(t, http.StatusNoContent, resp.StatusCode)
+		require.NotContains(t, resp.Header, "Content-Length")
+	})
+}
+
 func TestHTTP2(t *testing.T) {
 	r := newRig(t, 0, echo)
 	var protocols http.Protocols

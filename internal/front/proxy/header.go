@@ -112,6 +112,9 @@ func copyResponseHeader(to http.Header, resp *http.Response) {
 			to[name] = values
 		}
 	}
+	if resp.StatusCode == http.StatusNoContent || resp.StatusCode == http.StatusNotModified {
+		delete(to, "Content-Length") // only the server for HTTP/1 does that by itself
+	}
 	if len(resp.Trailer) > 0 {
 		to["Trailer"] = slices.Sorted(maps.Keys(passedTrailer(resp.Trailer, connection)))
 	}
