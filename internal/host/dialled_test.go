@@ -1,9 +1,11 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -11,7 +13,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
-	"tidewell/internal/known"
 )
 
 // beginBody has the app begin a body that has no length, and run a script.
@@ -78,12 +79,32 @@ func TestAnAppThatStopsSendingIsToldFromOneThatCloses(t *testing.T) {
 	require.False(t, conn.(upstream.AppConn).IsHeld())
 }
 
-func TestABodyThatAChildBrokeOffDoesNotLookWhole(t *testing.T) {
+func TestABodyThatAChildBrokeOffEndsAsOnPlainLinux(t *testing.T) {
 	t.Parallel()
 	conn := puppetStack(t, Options{}).beginBody(`require("child_process").spawn("sh", ["-c", "sleep 0.1; printf half; kill -SEGV $$"],
 		{stdio: ["ignore", request.socket, "ignore"]}); request.socket.destroy()`)
 	defer conn.Close()
 	body, err := io.ReadAll(conn)
 	require.Contains(t, string(body), "half")
-	known.Bug(t, "guessed-answers", func(t known.T) { require.ErrorIs(t, err, errEndedByForce) })
+	require.Equal(t, readFromPlainChildThatCrashes(t), err)
+}
+
+func readFromPlainChildThatCrashes(t *testing.T) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	socket, err := server.(*net.TCPConn).File()
+	require.NoError(t, err)
+	child := exec.CommandContext(t.Context(), "sh", "-c", "printf half; kill -SEGV $$")
+	child.Stdout, child.Dir = socket, t.TempDir()
+	require.NoError(t, errors.Join(server.Close(), child.Start(), socket.Close()))
+	require.ErrorContains(t, child.Wait(), "segmentation fault")
+	body, err := io.ReadAll(client)
+	require.Equal(t, "half", string(body))
+	return err
 }

@@ -18,7 +18,7 @@ chunk and 4 of 10 rows. An HTTP/1.0 client whose entry node was killed got 7 of 
 Asking only whether the stub has seen the process die would lose a race: sockets close before the parent is told. The count of kills rises before the signal is sent, and
 `/proc` shows the exit status before the descriptors are closed, so both are in time.
 
-**Limits.** A child process that crashes by itself, under a main process that lives, still ends such a body cleanly, as it would with no proxy. In doubt the
+**Limits.** A child process that crashes by itself, under a main process that lives, still ends such a body cleanly, as it would with no proxy: `TestABodyThatAChildBrokeOffEndsAsOnPlainLinux` has both. In doubt the
 response is cut: one that an app finishes in its 10 s after `SIGTERM` counts as broken, if it has neither a length nor chunks.
 
 **Cost.** One read of a cgroup file for each dial, and two more files for each body that ends by closing.
