@@ -185,7 +185,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | partly fixed |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
-| [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and two failures pass for success: a body with no length whose writer crashed, and a release that gives only 404. | open |
+| [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and a release that gives only 404 goes live if it has no health path. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
 | [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
@@ -209,10 +209,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [full-link-cuts-downloads](bugs/fixed/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link get a few of their number broken off. | partly fixed |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
-| [h2-tail-is-cut](bugs/fixed/h2-tail-is-cut.md) | C | An HTTP/2 client that needs over two minutes to read what is already in its own socket can fail before the end of a download. | partly fixed |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
@@ -230,7 +228,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, or if a generated column or an ambiguous name needs a search path that only its sessions set. | partly fixed |
 | [some-programs-get-no-image](bugs/open/some-programs-get-no-image.md) | C | A program that stays in a large blocking write, or that like Deno keeps SQLite open in `/tmp`, loses its memory at each sleep. | open |
-| [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. One HTTP/2 connection can make a node hold 62 MiB. | open |
+| [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. | partly fixed |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a temporary file after making very many wakes slowly, or boots. | open |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
@@ -645,8 +643,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [full-data-does-not-restore](bugs/fixed/full-data-does-not-restore.md) | C | The backup of a full `/data` could not be restored under the same limit. | fixed |
 | [full-disk-ends-redis](bugs/fixed/full-disk-ends-redis.md) | C | A durable Redis exits at each write while there is no room for its file. | closed |
+| [full-link-cuts-downloads](bugs/fixed/full-link-cuts-downloads.md) | C | Hundreds of downloads on a full link got more of their number broken off than on a plain server. | fixed |
 | [grant-fails-backup](bugs/fixed/grant-fails-backup.md) | C | A backup failed if `GRANT` or `REVOKE` was run on a schema during each of its three dumps. | fixed |
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
+| [h2-no-content-has-length](bugs/fixed/h2-no-content-has-length.md) | C | Over HTTP/2, a 204 with a `Content-Length` failed at the app's home. | fixed |
+| [h2-tail-is-cut](bugs/fixed/h2-tail-is-cut.md) | C | An HTTP/2 client that needed over two minutes to read what was already in its own socket could fail before the end of a download. | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
