@@ -17,7 +17,9 @@ func (m *Manager) Site(ctx context.Context, ask Ask) (_ app.Release, isSite bool
 		return app.Release{}, true, Unavailable(declined(errLeaving))
 	}
 	state, err := m.Confirmed(ctx, ask.ID)
-	if err == nil && !ask.isFor(state) {
+	if err == nil && state.Destroyed {
+		return app.Release{}, true, ErrDestroyed
+	} else if err == nil && !ask.isFor(state) {
 		return app.Release{}, false, ErrUnknownDomain
 	}
 	release, _ := state.Release()

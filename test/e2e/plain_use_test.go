@@ -26,6 +26,11 @@ func TestSmallThingsThatUsersExpect(t *testing.T) {
 		c.Tidewell("backup", "full", backup)
 		c.Tidewell("restore", "full", backup, "--yes")
 	})
+	t.Run("psql reaches the app whatever PGHOSTADDR says", func(t *testing.T) {
+		cmd := c.Command("psql", "shop", "--", "-c", "SELECT")
+		cmd.Env = append(cmd.Env, "PGHOSTADDR=nowhere")
+		assert.NoError(t, cmd.Run())
+	})
 	t.Run("output that cannot be saved fails its verb", func(t *testing.T) {
 		full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 		require.NoError(t, err)

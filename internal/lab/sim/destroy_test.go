@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 )
 
@@ -40,4 +42,23 @@ func TestADestroyWithoutItsRecordDeletesNothingLater(t *testing.T) {
 	})
 	require.Error(t, destroyed)
 	assert.False(t, marked == nil && later != nil, "the app confirmed a mark, and was then deleted")
+}
+
+func TestASiteIsNotServedOnceItsDestructionIsRecorded(t *testing.T) {
+	var sealing, serving error
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		_, deploying := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+			r.Static = app.StaticPages
+			return r, nil
+		}, verb.DeployOptions{})
+		v, err := managerOf(home).Visit(home.Ctx, stackID, stack.ToDestroy)
+		if sealing = errors.Join(deploying, err); sealing == nil {
+			sealing = v.SealForGood(home.Ctx)
+			v.Leave()
+		}
+		_, _, serving = managerOf(home).Site(home.Ctx, stack.Ask{ID: stackID})
+	})
+	require.NoError(t, sealing)
+	require.ErrorIs(t, serving, stack.ErrDestroyed)
 }

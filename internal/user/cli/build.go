@@ -38,6 +38,11 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 	if current, err = currentRelease(ctx, api, name); err != nil {
 		return found, current, err
 	}
+	for _, line := range p.commands.Others {
+		if !line.OnDemand() {
+			given.Workers = append(given.Workers, line.Command)
+		}
+	}
 	given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""
 	given.Variables, given.Exclude = fmt.Sprint(change.SetEnv, change.FileEnv), p.config.Exclude
 	if found, err = detect.Folder(folder, given); err == nil && current.Version == 0 && len(found.Trial.Steps) > 0 {

@@ -13,6 +13,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -137,7 +139,9 @@ func (t dataTool) run(ctx context.Context, api *client.Client, name string, user
 			return api.Dial(session, name, t.part)
 		}
 	})
-	return runInForeground(exec.Command(t.program, append(t.args(socket), userArgs...)...))
+	cmd := exec.Command(t.program, append(t.args(socket), userArgs...)...)
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "PGHOSTADDR=") }) // it beats the socket
+	return runInForeground(cmd)
 }
 
 func runInForeground(cmd *exec.Cmd) error {

@@ -29,6 +29,8 @@ const (
 type Given struct {
 	// Web is the Procfile's line, and Build replaces the step that builds.
 	Web, Build string
+	// Workers are the Procfile's other lines that are started.
+	Workers []string
 	// Runtime is AsItIs, or a language with an optional version, as in node@22.
 	Runtime            string
 	Static, Dockerfile string
@@ -38,6 +40,8 @@ type Given struct {
 	Exclude []string
 	// RanAsItIs says that the app's current release is a folder that no plan has built, and PassedTrial that App.Trial has succeeded.
 	RanAsItIs, PassedTrial bool
+
+	isSecond bool // the plan is for workers or assets
 }
 
 // App is how to deploy a folder. The zero App uploads it as it is.
@@ -237,8 +241,18 @@ func (f *folder) planFor(l language, version string, given Given) App {
 		asked.Want, asked.AskedIn = version, "the setting runtime"
 	}
 	found.Plan.Runtimes = []plan.Runtime{asked}
-	if l.name != node.name && needsNodeForAssets(f, l) {
-		found = withAssets(found, f.planFor(node, "", Given{Web: "none"}))
+	for _, other := range languages {
+		if other.name == l.name || given.isSecond {
+			continue
+		} else if f.isNeededByWorker(other, given) {
+			second := f.planFor(other, "", asSecond)
+			found = withSecond(found, second, "workers")
+			found.Env = merged(second.Env, found.Env)
+		} else if other.name == node.name && needsNodeForAssets(f, l) {
+			second := f.planFor(node, "", asSecond)
+			second.Plan.Runtimes[0].BuildOnly = asked.BuildOnly
+			found = withSecond(found, second, "assets")
+		}
 	}
 	if given.Build != "" {
 		found.Plan.Steps = slices.DeleteFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle })
@@ -251,18 +265,25 @@ func (f *folder) planFor(l language, version string, given Given) App {
 
 const installTitle, buildTitle = "Install", "Build"
 
-// withAssets puts Node's steps before those of the app's own language.
-func withAssets(own, assets App) App {
-	p, a := &own.Plan, assets.Plan
-	own.Summary += ", and assets by " + assets.Summary
-	a.Runtimes[0].BuildOnly = p.Runtimes[0].BuildOnly
+var asSecond = Given{Web: "none", isSecond: true}
+
+func (f *folder) isNeededByWorker(l language, given Given) bool {
+	return f.first(l.markers...) != "" && slices.ContainsFunc(given.Workers, func(line string) bool {
+		return l.starts.MatchString(path.Base(programOf(line))) && !l.bringsPackages(f, Given{Web: line, Variables: given.Variables})
+	})
+}
+
+// withSecond puts the steps of a second language before the build of the app's own.
+func withSecond(own, second App, purpose string) App {
+	p, a := &own.Plan, second.Plan
+	own.Summary += ", and " + purpose + " by " + second.Summary
 	p.Runtimes, p.Path, p.Env = append(p.Runtimes, a.Runtimes...), append(p.Path, a.Path...), merged(a.Env, p.Env)
 	// An asset's build may call the app's own tools, as Tailwind does for gems.
 	firstBuild := slices.IndexFunc(append(slices.Clone(p.Steps), plan.Step{Title: buildTitle}), func(s plan.Step) bool { return s.Title == buildTitle })
 	p.Steps = slices.Insert(p.Steps, firstBuild, a.Steps...)
-	own.ProductionNames, own.Mode = append(own.ProductionNames, assets.ProductionNames...), assets.Mode
+	own.ProductionNames, own.Mode = append(own.ProductionNames, second.ProductionNames...), cmp.Or(own.Mode, second.Mode)
 	p.Caches = append(p.Caches, a.Caches...)
-	own.Exclude, own.Notices = append(own.Exclude, assets.Exclude...), append(own.Notices, assets.Notices...)
+	own.Exclude, own.Notices = append(own.Exclude, second.Exclude...), append(own.Notices, second.Notices...)
 	return own
 }
 

@@ -90,7 +90,7 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 		site(siteBuilders[builder])
 	case f.first("index.html") != "" && !f.hasServer():
 		if builds {
-			site(siteBuilder{name: "its build script", kind: app.StaticPages, publish: []string{"dist", "build", "out", "_site", "public", "."}})
+			site(ownScript("."))
 		}
 	default:
 		main := path.Clean(p.Main)
@@ -101,8 +101,19 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 			if found.Web = "node " + quoted(main); usesPnP {
 				found.Web = "yarn " + found.Web
 			}
+		} else if pages := f.siteFolder(); pages != "" && builds && !f.hasServer() {
+			site(ownScript(pages))
 		}
 	}
+}
+
+// ownScript stands for an unknown tool, which builds into a usual folder or beside the pages.
+func ownScript(pages string) siteBuilder {
+	publish := []string{"dist", "build", "out", "_site", "public"}
+	if !slices.Contains(publish, pages) {
+		publish = append(publish, pages)
+	}
+	return siteBuilder{name: "its build script", kind: app.StaticPages, publish: publish}
 }
 
 // followStaticAdapter reads where SvelteKit puts its pages, and which of them draws those that have no file.

@@ -13,7 +13,7 @@ import (
 
 var python = language{
 	name: "python", markers: []string{"requirements.txt", "pyproject.toml", "Pipfile"}, sample: "gunicorn app:app",
-	starts: regexp.MustCompile(`^(python[\d.]*|gunicorn|uvicorn|daphne|hypercorn|granian|waitress-serve|flask|fastapi|streamlit)$`),
+	starts: regexp.MustCompile(`^(python[\d.]*|gunicorn|uvicorn|daphne|hypercorn|granian|waitress-serve|flask|fastapi|streamlit|celery|rq)$`),
 	asks:   asksForPython, plan: planPython, nodeHas: nodeHasRequirements,
 	bringsPackages: func(f *folder, given Given) bool {
 		needsNone := f.first("pyproject.toml", "Pipfile") == "" && !matches(`(?m)^\s*[^#\s]`, f.scan("requirements.txt")) && asksForPython(f).Want == ""

@@ -10,7 +10,7 @@ import (
 
 var ruby = language{
 	name: "ruby", markers: []string{"Gemfile"}, sample: "bundle exec puma -p $PORT",
-	starts: regexp.MustCompile(`^(ruby|bundle|bundler|rails|puma|rackup|unicorn|thin)$`),
+	starts: regexp.MustCompile(`^(ruby|bundle|bundler|rails|puma|rackup|unicorn|thin|sidekiq)$`),
 	asks:   asksForRuby, plan: planRuby,
 	bringsPackages: func(f *folder, _ Given) bool {
 		return f.first("vendor/bundle") != "" || f.holds(`/specifications/[^/]+\.gemspec$`, 5, ".git", "node_modules")

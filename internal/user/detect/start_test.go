@@ -158,3 +158,19 @@ func TestAServerIsKnownWhateverItsFileIsCalled(t *testing.T) {
 		{files{"lessons/sort.py": "import random", "api/client.js": "export default function load(url) {}"}, "static=pages"},
 	})
 }
+
+func TestASiteInAFolderIsBuiltByItsScript(t *testing.T) {
+	expect(t, files{"package.json": `{"scripts": {"build": "esbuild"}}`}, []expectation{
+		{files{"public/index.html": ""}, "static=pages [dist build out _site public]"},
+		{files{"www/index.html": ""}, "static=pages [dist build out _site public www]"},
+		{files{"public/index.html": "", "index.js": ""}, "web=node index.js;"},
+	})
+}
+
+func TestAWorkerInAnotherLanguageGetsItsPackages(t *testing.T) {
+	project := files{"package.json": express, "requirements.txt": "celery\n"}
+	for _, c := range [][3]string{{"gunicorn app:app", "node jobs.js", "npm install"}, {"node web.js", "celery worker", "pip install"}} {
+		assert.NotContains(t, describe(t, Given{Web: c[0]}, project), c[2])
+		assert.Contains(t, describe(t, Given{Web: c[0], Workers: c[1:2]}, project), c[2])
+	}
+}
