@@ -31,6 +31,11 @@ func TestSmallThingsThatUsersExpect(t *testing.T) {
 		cmd.Env = append(cmd.Env, "PGHOSTADDR=nowhere")
 		assert.NoError(t, cmd.Run())
 	})
+	t.Run("a folder's name need not be UTF-8", func(t *testing.T) {
+		c := c.With(t)
+		c.Deploy("latin", harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 -m http.server $PORT", "caf\xe9/menu": "tea"}), "--build", "true")
+		assert.Equal(t, "tea", c.Tidewell("run", "latin", "--", "sh", "-c", "cat caf*/menu"))
+	})
 	t.Run("output that cannot be saved fails its verb", func(t *testing.T) {
 		full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 		require.NoError(t, err)

@@ -1,0 +1,11 @@
+# A folder whose name was not UTF-8 failed the deploy with "invalid argument".
+
+Status: fixed. Rank C.
+
+**Found by** two testers, models.
+
+**Cause.** Go's `io/fs` takes only such names.
+
+**Fix.** Packing opens folders through the root itself.
+
+**Test.** `TestSmallThingsThatUsersExpect`.
