@@ -427,6 +427,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [damaged-release-boots](bugs/fixed/damaged-release-boots.md) | B | An app booted on damaged files if the damage did not stop it. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
+| [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
 | [django-migrates-other-settings](bugs/fixed/django-migrates-other-settings.md) | B | Django was migrated under other settings than it was served with. | fixed |
 | [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
 | [dotenv-overrules-mode-files](bugs/fixed/dotenv-overrules-mode-files.md) | B | A value of `.env` still overruled the files that a build prefers. | fixed |
@@ -473,6 +474,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [postgis-stock-rows-not-dumped](bugs/fixed/postgis-stock-rows-not-dumped.md) | B | A change to one of PostGIS's stock reference systems is in no backup. | closed |
+| [psql-goes-elsewhere](bugs/fixed/psql-goes-elsewhere.md) | B | With `PGHOSTADDR` set, `tidewell psql` went to that server. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [recover-revives-destroyed-app](bugs/fixed/recover-revives-destroyed-app.md) | B | `recover` brought back a destroyed app. | fixed |
 | [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
@@ -494,6 +496,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-answers-depend-on-node](bugs/fixed/site-answers-depend-on-node.md) | B | A site's types and 404s depended on the state of its node. | fixed |
 | [site-build-lacks-env-production](bugs/fixed/site-build-lacks-env-production.md) | B | A site's build did not get `.env.production`. | fixed |
 | [site-drops-pages-named-env](bugs/fixed/site-drops-pages-named-env.md) | B | A site silently lost every file and folder whose name ends in `.env`. | fixed |
+| [site-in-folder-not-built](bugs/fixed/site-in-folder-not-built.md) | B | A site in `public` was published without running its build script. | fixed |
 | [site-loses-linked-files](bugs/fixed/site-loses-linked-files.md) | B | A site lost the files that it linked to from beside its folder. | fixed |
 | [site-overrules-charset](bugs/fixed/site-overrules-charset.md) | B | A site sent a page as UTF-8 though it named another encoding. | fixed |
 | [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
@@ -669,6 +672,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
 | [node-command-refuses-database](bugs/fixed/node-command-refuses-database.md) | C | With `sslmode=require`, Node's driver failed in a `release:` line and in `run`. | fixed |
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
+| [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
@@ -730,5 +734,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [volume-in-data-missing](bugs/fixed/volume-in-data-missing.md) | C | An image's `VOLUME /data/uploads` was not there. | fixed |
 | [worker-ignores-interrupt](bugs/fixed/worker-ignores-interrupt.md) | C | Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself. | fixed |
+| [worker-lacks-its-packages](bugs/fixed/worker-lacks-its-packages.md) | C | A worker in another language than its server got no packages. | fixed |
 | [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |
 | [workers-stranded](bugs/fixed/workers-stranded.md) | C | After a crash, workers stayed down if a tunnel came first, or the crash ended a rewind. | fixed |
