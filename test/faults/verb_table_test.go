@@ -147,7 +147,7 @@ func (s *scene) cut(step int, killed victim) bool {
 	} else {
 		_ = cmd.Process.Kill()
 	}
-	<-ended
+	s.t.Log("the verb ended with", <-ended)
 	return true
 }
 
