@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"tidewell/internal/store/confined"
 )
 
 // Pack writes dir as a compressed archive, without the paths that match the
@@ -51,7 +53,7 @@ func walk(root *os.Root, exclude []string, visit func(name string, entry fs.DirE
 	if err != nil {
 		return err
 	}
-	return fs.WalkDir(anyNames{root}, ".", func(name string, entry fs.DirEntry, err error) error {
+	return fs.WalkDir(confined.FS(root), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -63,11 +65,6 @@ func walk(root *os.Root, exclude []string, visit func(name string, entry fs.DirE
 		return nil
 	})
 }
-
-// anyNames is Root.FS without its demand for names in UTF-8.
-type anyNames struct{ root *os.Root }
-
-func (a anyNames) Open(name string) (fs.File, error) { return a.root.Open(name) }
 
 // Write writes to w a compressed archive of whatever fill adds.
 func Write(w io.Writer, fill func(*tar.Writer) error) error {
