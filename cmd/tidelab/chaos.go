@@ -37,7 +37,7 @@ type chaosRun struct {
 }
 
 func (v *chaosRun) Run(ctx context.Context) error {
-	if err := v.Plan.Check(v.Cluster); err != nil {
+	if err := errors.Join(v.Plan.Check(v.Cluster), v.Load.Check()); err != nil {
 		return err
 	}
 	if !local.Isolated() {
@@ -56,6 +56,7 @@ func (v *chaosRun) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	v.Cluster.Archive = slices.Contains(v.Load.Also, chaos.Restores)
 	cluster, err := local.Start(ctx, v.Cluster)
 	if err != nil {
 		return err

@@ -18,4 +18,11 @@ const (
 	Offer Guard = "offer" // a replica without the images leaves the wake to one that has them
 	Grace Guard = "grace" // commands are ended once their stack has had to leave for long enough
 	Stall Guard = "stall" // a stack keeps its memory while its log stands still
+
+	Mend   Guard = "mend"   // a durable cache boots without the transaction that a crash has torn
+	Halves Guard = "halves" // a backup fails if a rewind comes between its halves
+	Caller Guard = "caller" // a rewind is called off when its caller leaves
+	Lease  Guard = "lease"  // an added domain is confirmed once no node goes by its last holder
+	Rank   Guard = "rank"   // a short disk drops only automatic points
+	Upload Guard = "upload" // a point is called archived once it is uploaded
 )

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host/aof"
 	"tidewell/internal/host/apart"
 	"tidewell/internal/host/service"
@@ -45,6 +46,9 @@ func (in *Instance) bootCache(ctx context.Context, p *process) error {
 }
 
 func (in *Instance) mendCacheFile(ctx context.Context) error {
+	if failpoint.Removed(failpoint.Mend) {
+		return nil
+	}
 	path, err := in.spec.Volume(ctx, app.Cache, in.uid)
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)

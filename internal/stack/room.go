@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/room"
 	"tidewell/internal/store/volume"
@@ -55,6 +56,9 @@ func (m *Manager) HistoryRoom(id app.ID, state ledger.State) ledger.Room {
 		} else if room.IsTight(dataBytes, free) || m.Cramped != nil && m.Cramped(node) {
 			automatic = min(automatic, room.TightHistoryBytes)
 		}
+	}
+	if failpoint.Removed(failpoint.Rank) {
+		own = automatic
 	}
 	return ledger.Room{Bytes: own, AutomaticBytes: automatic, ArchiveBytes: forArchive, BundleBytes: m.Bundles.SizeOfAll}
 }

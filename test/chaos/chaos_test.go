@@ -143,7 +143,7 @@ func requirePromisesWith(t *testing.T, env []string, flags, kinds string, tested
 	t.Helper()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
-	r := newRun(t, harness.Binary(t, env != nil), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --duration 1h --faults "+kinds+" "+flags)
+	r := newRun(t, harness.Binary(t, env != nil), "--seed 1 --stacks 3 --resting 1 --rate 60 --hold 3s --calm 2s --fill-every 5s --keep-marks --duration 1h --faults "+kinds+" "+flags)
 	r.Env = append(os.Environ(), env...)
 	output, err := r.untilSeen(t, len(strings.Split(kinds, ",")), tested)
 	t.Log(output)
@@ -170,20 +170,25 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 	} {
 		t.Run(test.guard, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --chores-every 0 --duration 1h --hold 5s --calm 6s --faults "+test.faults)
-			r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+test.guard), t.Output()
-			require.NoError(t, r.Start())
-			defer func() {
-				_, _ = r.Process.Kill(), r.Wait()
-				assert.Eventually(t, r.removeDir, harness.Patience, pollEvery, "the nodes end with the run")
-			}()
-			require.Eventually(t, func() bool { return len(r.verdicts()[test.breaks].Violations) > 0 }, 2*harness.Patience, pollEvery)
-
-			report, err := exec.Command(r.tidelab, "chaos", "check", r.record).Output()
-			require.Error(t, err)
-			require.Regexp(t, test.breaks+" +BROKEN", string(report))
+			requireReported(t, test.guard, "--faults "+test.faults, test.breaks)
 		})
 	}
+}
+
+func requireReported(t *testing.T, guard, flags, breaks string) {
+	t.Helper()
+	r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --chores-every 0 --duration 1h --hold 5s --calm 6s "+flags)
+	r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+guard), t.Output()
+	require.NoError(t, r.Start())
+	defer func() {
+		_, _ = r.Process.Kill(), r.Wait()
+		assert.Eventually(t, r.removeDir, harness.Patience, pollEvery, "the nodes end with the run")
+	}()
+	require.Eventually(t, func() bool { return len(r.verdicts()[breaks].Violations) > 0 }, 2*harness.Patience, pollEvery)
+
+	report, err := exec.Command(r.tidelab, "chaos", "check", r.record).Output()
+	require.Error(t, err)
+	require.Regexp(t, breaks+" +BROKEN", string(report))
 }
 
 func TestShippedBinaryHasNoSwitches(t *testing.T) {

@@ -106,7 +106,9 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 			given := time.Now()
 			err := errors.Join(a.listDomain(ctx, id, host), a.reinstateDomain(ctx, id, host))
 			a.Domains.Added(id, host)
-			wait.For(r.Context(), route.DomainLease-time.Since(given)) // a node may still go by its last holder
+			if !failpoint.Removed(failpoint.Lease) {
+				wait.For(r.Context(), route.DomainLease-time.Since(given)) // a node may still go by its last holder
+			}
 			return Answer(w, struct{}{}, errors.Join(err, r.Context().Err()))
 		} else if !errors.Is(err, directory.ErrConflict) {
 			return err

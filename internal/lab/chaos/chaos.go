@@ -54,6 +54,34 @@ type Options struct {
 	Forks bool `help:"Fork that app too, and write to both."`
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
+	// Also is empty so that a seed's load stays what it was. Give all of them to a long run: see journal/design/checker-kinds.md.
+	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores."`
+}
+
+// Extra is a load that a run has only if asked.
+type Extra string
+
+// The extra loads.
+const (
+	Transactions Extra = "transactions" // in the busiest stack's cache
+	Backups      Extra = "backups"      // of the app that is rewound, at any moment
+	Cuts         Extra = "cuts"         // verbs are cut short, and then repeated
+	Domains      Extra = "domains"      // are taken over the moment that they are free
+	Marks        Extra = "marks"        // are sought in the history
+	Restores     Extra = "restores"     // of the app that is rewound, from the nodes' archive
+)
+
+func (o Options) has(extra Extra) bool { return slices.Contains(o.Also, extra) }
+
+// Check reports a load that would be left out for lack of another.
+func (o Options) Check() error {
+	if o.RewindEvery == 0 && (o.Forks || o.has(Backups) || o.has(Marks) || o.has(Restores)) {
+		return errors.New("forks, backups, marks and restores are of the app that is rewound: give --rewind-every")
+	}
+	if o.ChoresEvery == 0 && o.has(Domains) {
+		return errors.New("domains change hands among the chores: leave out --chores-every 0")
+	}
+	return nil
 }
 
 // Node is where clients reach one node.
@@ -80,6 +108,8 @@ type Load interface {
 	// Press calls a stack without a rest until ctx ends, and Flood does so far more often than its app can answer.
 	Press(ctx context.Context, random *rand.Rand, stack string)
 	Flood(ctx context.Context, random *rand.Rand, stack string)
+	// Transact sends one transaction of about that size to a stack's cache.
+	Transact(random *rand.Rand, stack string, padBytes int) (acknowledged bool)
 }
 
 // driver is all the clients of one run.
@@ -154,6 +184,9 @@ func Run(ctx context.Context, cluster Cluster, opts Options, record *history.Wri
 func prepare(ctx context.Context, cluster Cluster, opts Options, record *history.Writer) (*driver, error) {
 	if opts.Stacks < 1 || opts.Resting < 0 || opts.Rate <= 0 || len(cluster.Nodes) == 0 {
 		return nil, errors.New("there is nothing to drive: give at least one node and one stack, and a rate above zero")
+	}
+	if err := opts.Check(); err != nil {
+		return nil, err
 	}
 	d := &driver{opts: opts, domain: cluster.Domain, record: record, web: newWebClient()}
 	for _, n := range cluster.Nodes {
@@ -239,14 +272,19 @@ func (d *driver) writeApp(ctx context.Context, path string) error {
 }
 
 func (d *driver) deploy(ctx context.Context, via *entrance, s *stack, change client.Change) error {
+	order, deploy := d.newDeploy(via, s, change)
+	return d.order(order, func() error { return deploy(ctx) })
+}
+
+func (d *driver) newDeploy(via *entrance, s *stack, change client.Change) (*history.Order, func(context.Context) error) {
 	release := strconv.FormatInt(d.lastID.Add(1), 10)
 	change.SetEnv = map[string]string{
 		witness.ReleaseVariable: release, witness.HeapVariable: strconv.Itoa(d.opts.HeapMB), witness.DBVariable: strconv.Itoa(d.opts.DBMB),
 	}
-	return d.order(&history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func() error {
+	return &history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func(ctx context.Context) error {
 		_, err := via.api.Deploy(ctx, s.name, change, io.Discard)
 		return err
-	})
+	}
 }
 
 // drive sends load until ctx ends, and returns once every call has ended too.
@@ -297,6 +335,12 @@ func (d *driver) drive(ctx context.Context) {
 		start(func(random *rand.Rand) {
 			repeat(ctx, random, 20*time.Second, func(ctx context.Context) { _ = d.publish(ctx, Pick(random, d.nodes)) })
 		})
+	}
+	if d.opts.has(Transactions) {
+		start(func(random *rand.Rand) { d.keepTransacting(ctx, random) })
+	}
+	if d.opts.has(Backups) {
+		start(func(random *rand.Rand) { d.rewinder.takeBackups(ctx, random) })
 	}
 	clients.Wait()
 }

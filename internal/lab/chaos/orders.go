@@ -45,7 +45,11 @@ func (d *driver) sleep(ctx context.Context, via *entrance, s *stack) {
 
 func (d *driver) orderDeploys(ctx context.Context, random *rand.Rand) {
 	repeat(ctx, random, 6*time.Second, func(ctx context.Context) {
-		_ = d.deploy(ctx, Pick(random, d.nodes), Pick(random, d.busy), client.Change{})
+		if via, s := Pick(random, d.nodes), Pick(random, d.busy); d.opts.has(Cuts) {
+			d.cutDeploy(ctx, random, via, s)
+		} else {
+			_ = d.deploy(ctx, via, s, client.Change{})
+		}
 	})
 }
 

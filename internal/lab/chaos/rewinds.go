@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
+
+const retryGap = 500 * time.Millisecond
 
 // rewinder marks and rewinds an app of its own, which is written to all the while.
 type rewinder struct {
@@ -48,8 +51,11 @@ func (r *rewinder) run(ctx context.Context, random *rand.Rand) {
 	const recent = 8
 	var points []uint64
 	for wait.For(ctx, Between(random, 0, r.opts.RewindEvery)) {
-		if r.opts.Forks && r.forking.TryLock() {
-			made := r.fork(ctx, Pick(random, r.nodes))
+		if r.opts.has(Marks) {
+			r.list(ctx, Pick(random, r.nodes))
+		}
+		if (r.opts.Forks || r.opts.has(Restores)) && r.forking.TryLock() {
+			made := r.fork(ctx, random)
 			random := rand.New(rand.NewPCG(random.Uint64(), 0))
 			writers.Go(func() {
 				defer r.forking.Unlock()
@@ -60,9 +66,25 @@ func (r *rewinder) run(ctx context.Context, random *rand.Rand) {
 			points = append(points[max(0, len(points)-recent):], point)
 		}
 		if len(points) > 0 && wait.For(ctx, Between(random, 0, r.opts.RewindEvery)) {
-			points = append(points, r.rewind(ctx, random, Pick(random, points))...)
+			to := Pick(random, points)
+			if r.opts.has(Cuts) && random.IntN(2) == 0 {
+				r.cutRewind(ctx, random, to)
+			}
+			points = append(points, r.rewind(ctx, random, to)...)
 		}
 	}
+}
+
+func (r *rewinder) list(ctx context.Context, via *entrance) (points []uint64, done bool) {
+	step := history.Step{Listed: &history.Listed{}}
+	done = r.step(ctx, &step, func(ctx context.Context) error {
+		listed, err := via.api.History(ctx, r.name)
+		for _, point := range listed.Points {
+			step.Listed.Points = append(step.Listed.Points, point.ID)
+		}
+		return err
+	})
+	return step.Listed.Points, done
 }
 
 func (r *rewinder) mark(ctx context.Context, via *entrance) (point uint64, made bool) {
@@ -75,21 +97,34 @@ func (r *rewinder) mark(ctx context.Context, via *entrance) (point uint64, made 
 	return step.Made, made
 }
 
-// rewind tries until it succeeds, and looks after each try. It returns the point that undoes it, if one try was enough.
+// rewind tries until it succeeds or the point has gone, and looks after each try. It returns the point that undoes it, if one try was enough.
 func (r *rewinder) rewind(ctx context.Context, random *rand.Rand, to uint64) (undo []uint64) {
 	for first, done := true, false; !done && ctx.Err() == nil; first = false {
-		step := history.Step{To: to}
+		step, refused := history.Step{To: to}, false
 		done = r.step(ctx, &step, func(ctx context.Context) error {
 			end, err := Pick(random, r.nodes).api.Rewind(ctx, r.name, client.Rewind{To: to}, io.Discard)
 			if first && end.Undo != 0 {
 				step.Made, undo = end.Undo, []uint64{end.Undo}
 			}
+			refused = isNotFound(err)
 			return err
 		})
-		for !r.look(ctx, Pick(random, r.nodes)) && wait.For(ctx, 500*time.Millisecond) {
+		r.insistOnLook(ctx, random)
+		if refused {
+			if points, listed := r.list(ctx, Pick(random, r.nodes)); listed && !slices.Contains(points, to) {
+				return nil
+			}
+		}
+		if !done && !first { // a short disk refuses at once, for as long as it lasts
+			wait.For(ctx, retryGap-step.Took())
 		}
 	}
 	return undo
+}
+
+func (r *rewinder) insistOnLook(ctx context.Context, random *rand.Rand) {
+	for !r.look(ctx, Pick(random, r.nodes)) && wait.For(ctx, retryGap) {
+	}
 }
 
 func (r *rewinder) look(ctx context.Context, via *entrance) bool {

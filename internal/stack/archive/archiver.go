@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
@@ -279,6 +280,9 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 		if err := cmp.Or(p.failure, lacks.refusal); err != nil {
 			status.Failure = err.Error()
 		}
+	}
+	if failpoint.Removed(failpoint.Upload) {
+		stored = state.History.Newest()
 	}
 	if status.Point = stored.ID; stored.ID != 0 {
 		status.Time = stored.Time()

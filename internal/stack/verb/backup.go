@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
@@ -39,7 +40,9 @@ func historyOf(v stack.Visit) (string, error) {
 		if err != nil {
 			return "", stack.Unavailable(err)
 		}
-		index = max(index, store.Rewound())
+		if !failpoint.Removed(failpoint.Halves) {
+			index = max(index, store.Rewound())
+		}
 	}
 	return fmt.Sprint("@", v.StackID(), "@", index), nil
 }

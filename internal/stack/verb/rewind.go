@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
@@ -33,6 +34,9 @@ func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to uint64, edit fu
 	v, err := m.Visit(ctx, id, stack.ToRewind)
 	if err != nil {
 		return Rewound{}, err
+	}
+	if failpoint.Removed(failpoint.Caller) {
+		ctx = context.WithoutCancel(ctx)
 	}
 	ctx, callOff := context.WithCancelCause(ctx)
 	defer callOff(nil)

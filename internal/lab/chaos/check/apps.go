@@ -80,7 +80,7 @@ func checkDrains(r *run, v *Verdict) {
 func checkOrders(r *run, v *Verdict) {
 	v.Evidence = "orders, other than sleeps and moves, while no fault was in force"
 	for _, o := range r.Orders {
-		if o.Verb == history.Sleep || o.Verb == history.Move || r.unsettled(o.Span) {
+		if o.Verb == history.Sleep || o.Verb == history.Move || o.Cut || r.unsettled(o.Span) {
 			continue // a request may cancel a sleep, and so a move
 		}
 		if v.Cases++; o.Error != "" {

@@ -61,7 +61,7 @@ func checkCacheKept(r *run, v *Verdict) {
 		all := fillings(r.byStack[stack])
 		emptied += max(0, len(all)-1)
 		v.Cases += wakesWithin(r.byStack[stack], all)
-		r.findUnexcusedEnds(all, v, "the cache is empty", history.Restart, history.Reboot)
+		r.findUnexcusedEnds(all, v, "the cache is empty", nil, history.Restart, history.Reboot)
 	}
 	v.Evidence = fmt.Sprintf("wakes from images that kept the cache; it was emptied %d times", emptied)
 }
@@ -87,11 +87,26 @@ func checkCacheDurable(r *run, v *Verdict) {
 	}
 }
 
-// findUnexcusedEnds reports each life that gave way to the next with no fault but the harmless ones.
-func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string, harmless ...history.Kind) {
+// checkTransactions wants all of a transaction applied or none, and a durable cache to keep each one.
+func checkTransactions(r *run, v *Verdict) {
+	v.Evidence = "transactions in a cache"
+	for _, calls := range groupBy(r.Calls, func(c *history.Call) (string, bool) { return c.Stack, c.Op == witness.Transact && c.Acknowledged() }) {
+		v.Cases += len(calls)
+		if at := slices.IndexFunc(calls, func(c *history.Call) bool { return c.Reply.Count != c.Reply.Twin }); at >= 0 {
+			v.violate("%s, but its twin is %d: half of a transaction was applied", describe(calls[at]), calls[at].Reply.Twin)
+		}
+		if r.DurableCaches {
+			checkNeverBack(calls, v)
+		}
+	}
+}
+
+// findUnexcusedEnds reports each life that gave way to the next with no excuse, and no fault but the harmless ones.
+func (r *run) findUnexcusedEnds(all []life, v *Verdict, symptom string, excuses []history.Span, harmless ...history.Kind) {
 	for i := 1; i < len(all); i++ {
 		last, first := all[i-1].lastToSend, all[i].firstAnswered
-		if !r.around(first.Stack).disturbed(history.Span{Start: min(last.Start, first.Start), End: first.End}, harmless...) {
+		between := history.Span{Start: min(last.Start, first.Start), End: first.End}
+		if !r.around(first.Stack).disturbed(between, harmless...) && !slices.ContainsFunc(excuses, between.Overlaps) {
 			v.violate("%s: %s, with no fault since %s", describe(first), symptom, describe(last))
 		}
 	}

@@ -34,6 +34,11 @@ const (
 	Names        = "names"
 	FileOrder    = "file-order"
 	Points       = "points"
+	Transactions = "transactions"
+	WholeBackups = "whole-backups"
+	CutVerbs     = "cut-verbs"
+	MarksKept    = "marks-kept"
+	Archive      = "archive"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -77,6 +82,11 @@ var promises = []struct {
 	{Names, false, checkNames},
 	{FileOrder, false, checkFileOrder},
 	{Points, false, checkPoints},
+	{Transactions, false, checkTransactions},
+	{WholeBackups, false, checkWholeBackups},
+	{CutVerbs, false, checkCutVerbs},
+	{MarksKept, false, checkMarksKept},
+	{Archive, false, checkArchive},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
@@ -175,6 +185,7 @@ type run struct {
 func index(record *history.Run) *run {
 	slices.SortFunc(record.Calls, func(a, b *history.Call) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortFunc(record.Faults, func(a, b *history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(record.Steps, func(a, b *history.Step) int { return cmp.Compare(a.Start, b.Start) })
 	return &run{record, groupBy(record.Calls, func(c *history.Call) (string, bool) { return c.Stack, true })}
 }
 

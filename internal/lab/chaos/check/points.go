@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -54,38 +53,137 @@ func (l lineage) differs(look *history.Step, steps []*history.Step) string {
 	return seen.Unsound
 }
 
+// era is a time between two rewinds, with the states that the app may have had in it.
+type era struct {
+	history.Span
+	possible []lineage
+	// denied says that it began with a rewind that must not have happened.
+	denied bool
+	steps  []*history.Step
+}
+
+// eras overlap, each with the next, for as long as the rewind between them took.
+func (r *run) eras() []*era {
+	now := &era{Span: history.Span{End: math.MaxInt64}, possible: []lineage{{{}}}}
+	all, points := []*era{now}, map[uint64][]lineage{}
+	for _, s := range r.Steps {
+		if s.Made != 0 {
+			points[s.Made] = nil
+			for _, l := range now.possible {
+				points[s.Made] = append(points[s.Made], l.until(s.Span))
+			}
+		}
+		if s.To == 0 {
+			now.steps = append(now.steps, s)
+			continue
+		}
+		next := &era{Span: history.Span{Start: s.Start, End: math.MaxInt64}, denied: s.Denied && !r.disturbed(s.Span)}
+		from := s.Span
+		if s.Error != "" { // it may yet take effect
+			next.possible, from = slices.Clone(now.possible), next.Span
+		}
+		if !next.denied {
+			for _, l := range points[s.To] {
+				next.possible = append(next.possible, append(slices.Clone(l), stretch{from: from}))
+			}
+		}
+		now.End = s.End
+		now, all = next, append(all, next)
+	}
+	return all
+}
+
+// misfit says how a look departs from the first of the states, unless it fits any.
+func (r *run) misfit(look *history.Step, possible []lineage) (how string) {
+	for _, l := range slices.Backward(possible) {
+		if how = l.until(look.Span).differs(look, r.Steps); how == "" {
+			break
+		}
+	}
+	return how
+}
+
+func isLook(s *history.Step) bool { return s.Seen != nil && s.Error == "" }
+
+func isOfApp(s *history.Step) bool { return s.Fork == 0 && !s.Backup }
+
 // checkPoints wants a point to hold all that was acknowledged before it and nothing begun after it, and a rewind
 // to bring back all of one or nothing, with neither the cache nor the app's memory. A fork has one point, and its own writes.
 func checkPoints(r *run, v *Verdict) {
-	slices.SortStableFunc(r.Steps, func(a, b *history.Step) int { return cmp.Compare(a.Start, b.Start) })
-	points, possible := map[uint64]lineage{}, []lineage{{{}}}
+	r.judgeLooks(v, "the fork of %v: %s", func(_ *era, s *history.Step) bool { return s.Fork != 0 && !s.Restored })
+	forks := v.Cases
+	v.Cases = 0
+	r.judgeLooks(v, "%v, after a rewind: %s", func(e *era, s *history.Step) bool { return !e.denied && isOfApp(s) })
+	v.Evidence = fmt.Sprintf("looks at all rows and files after a rewind, of which %d had been cut short; and at %d forks", r.findSurvivors(v), forks)
+}
+
+// findSurvivors reports a cache or a memory that outlives a rewind.
+func (r *run) findSurvivors(v *Verdict) (failedRewinds int) {
 	var abandoned, current []*history.Seen
-	failed, forks := 0, 0
 	for _, s := range r.Steps {
-		if s.Made != 0 {
-			points[s.Made] = possible[0].until(s.Span)
-		}
 		switch {
-		case s.Fork != 0 && s.Seen != nil:
-			forks++
-			if !slices.ContainsFunc(possible, func(l lineage) bool { return l.until(s.Span).differs(s, r.Steps) == "" }) {
-				v.violate("the fork of %v: %s", s.Start, possible[0].until(s.Span).differs(s, r.Steps))
-			}
 		case s.To != 0 && s.Error == "":
-			possible = []lineage{append(slices.Clone(points[s.To]), stretch{from: s.Span})}
 			abandoned, current = append(abandoned, current...), nil
-		case s.To != 0: // it may yet take effect
-			failed++
-			possible = append(possible, append(slices.Clone(points[s.To]), stretch{from: history.Span{Start: s.Start, End: math.MaxInt64}}))
-		case s.Seen != nil && s.Error == "":
-			if v.Cases++; !slices.ContainsFunc(possible, func(l lineage) bool { return l.until(s.Span).differs(s, r.Steps) == "" }) {
-				v.violate("%v, after a rewind: %s", s.Start, possible[0].until(s.Span).differs(s, r.Steps))
-			}
+		case s.To != 0:
+			failedRewinds++
+		case isLook(s) && isOfApp(s):
 			if slices.ContainsFunc(abandoned, func(old *history.Seen) bool { return old.Filling == s.Seen.Filling || old.Boot == s.Seen.Boot }) {
 				v.violate("%v: the cache or the app's memory has outlived a rewind", s.Start)
 			}
 			current = append(current, s.Seen)
 		}
 	}
-	v.Evidence = fmt.Sprintf("looks at all rows and files after a rewind, of which %d had been cut short; and at %d forks", failed, forks)
+	return failedRewinds
+}
+
+// judgeLooks compares the looks that are meant with the states of their era.
+func (r *run) judgeLooks(v *Verdict, format string, meant func(*era, *history.Step) bool) {
+	for _, e := range r.eras() {
+		for _, s := range e.steps {
+			if isLook(s) && meant(e, s) {
+				v.Cases++
+				if how := r.misfit(s, e.possible); how != "" {
+					v.violate(format, s.Start, how)
+				}
+			}
+		}
+	}
+}
+
+// checkCutVerbs wants a rewind that has failed, and that the history does not show, never to happen.
+func checkCutVerbs(r *run, v *Verdict) {
+	v.Evidence = "looks after a rewind that was cut short with no fault in force, and that the history denied"
+	r.judgeLooks(v, "%v, after a rewind that had not happened: %s", func(e *era, s *history.Step) bool { return e.denied && isOfApp(s) })
+}
+
+// checkArchive wants a restore to have all of the point that the status had called archived, or of a later one.
+func checkArchive(r *run, v *Verdict) {
+	v.Evidence = "apps that were restored from the archive, and read in full"
+	r.judgeLooks(v, "the restore of %v: %s", func(_ *era, s *history.Step) bool { return s.Restored })
+}
+
+// checkWholeBackups wants a backup's rows and its files from the same side of any rewind.
+func checkWholeBackups(r *run, v *Verdict) {
+	eras, met, failed := r.eras(), 0, 0
+	for _, s := range r.Steps {
+		if !s.Backup {
+			continue
+		}
+		var possible []lineage
+		during := 0
+		for _, e := range eras {
+			if e.Overlaps(s.Span) {
+				possible, during = append(possible, e.possible...), during+1
+			}
+		}
+		if met += min(1, during-1); s.Error != "" {
+			failed++
+			continue
+		}
+		v.Cases++
+		if how := r.misfit(s, possible); how != "" {
+			v.violate("the backup of %v: %s", s.Start, how)
+		}
+	}
+	v.Evidence = fmt.Sprintf("backups of the app that is rewound; %d more failed, and %d of all met a rewind", failed, met)
 }

@@ -25,9 +25,19 @@ func checkMemoryKept(r *run, v *Verdict) {
 		}) {
 			boots := lives(calls, func(c *history.Call) (int64, bool) { return int64(c.Reply.Arrival.Boot), true })
 			v.Cases += wakesWithin(calls, boots)
-			r.findUnexcusedEnds(boots, v, "the app has booted", history.Restart)
+			r.findUnexcusedEnds(boots, v, "the app has booted", r.cutDeploys(stack), history.Restart)
 		}
 	}
+}
+
+// cutDeploys returns those that may have stopped the old version, which then boots again.
+func (r *run) cutDeploys(stack string) (spans []history.Span) {
+	for _, o := range r.Orders {
+		if o.Cut && o.Target == stack {
+			spans = append(spans, history.Span{Start: o.Start, End: o.End.Add(arrivalTime)})
+		}
+	}
+	return spans
 }
 
 // checkStandby wants a stack that one fault found asleep to wake from its images: from the

@@ -64,7 +64,14 @@ func (r *run) quorumless(stack string) (spans []history.Span) {
 		}
 		for _, earlier := range r.Faults[:i] {
 			if before := away(earlier); len(now) == 1 && len(before) == 1 && now[0] != before[0] && f.Overlaps(earlier.Span) {
-				spans = append(spans, history.Span{Start: f.Start, End: min(f.End, earlier.End)})
+				first, last := f, earlier
+				if first.End > last.End {
+					first, last = last, first
+				}
+				if first.Rebooted { // it waits for the other
+					first = last
+				}
+				spans = append(spans, history.Span{Start: f.Start, End: first.End})
 			}
 		}
 	}

@@ -149,6 +149,9 @@ const (
 	Backup        Verb = "backup"
 	Command       Verb = "run"
 	Point         Verb = "point" // a name or a domain at a new app
+	Fork          Verb = "fork"
+	Unarchive     Verb = "restore-cluster"
+	Visit         Verb = "visit" // an app that one of those two has made
 	PrepareReboot Verb = "prepare-reboot"
 	Flood         Verb = "flood" // a stack with more requests than its app can answer
 )
@@ -168,6 +171,8 @@ type Order struct {
 	Answered []string `json:"answered,omitempty"`
 	Saved    *Saved   `json:"saved,omitempty"`
 	Error    string   `json:"error,omitempty"`
+	// Cut says that the caller left on purpose. A repeat follows.
+	Cut bool `json:"cut,omitempty"`
 }
 
 // Saved is what a backup holds: for each counter its value, and the rows of its writes.
@@ -195,6 +200,7 @@ const (
 	ClockJump  Kind = "clock-jump"
 	SlowDisk   Kind = "slow-disk"
 	FullDisk   Kind = "full-disk"
+	ShortDisk  Kind = "short-disk"  // it has room for writes, but not for history
 	BadSectors Kind = "bad-sectors" // found after a crash
 	Wipe       Kind = "wipe"        // also a machine that is destroyed and replaced
 	Rollback   Kind = "rollback"
@@ -208,6 +214,8 @@ type Fault struct {
 	Note  string   `json:"note,omitempty"`
 	// Zone is set if the nodes are all of one zone, and so hold one replica of each stack at most.
 	Zone string `json:"zone,omitempty"`
+	// Rebooted says that the nodes lost their machine's memory, and so wait for all other replicas.
+	Rebooted bool `json:"rebooted,omitempty"`
 	// Rejoined is when all nodes served again, if known.
 	Rejoined Time `json:"rejoined_us,omitempty"`
 	// Spared lists the stacks that are known to have had no replica on those nodes.
@@ -221,7 +229,7 @@ func (f *Fault) Stops(node string) bool {
 
 // Away returns the nodes that the fault takes out of their quorums.
 func (f *Fault) Away() []string {
-	if f.Kind == KillPart || f.Kind == CutLink || f.Kind == ClockJump || f.Kind == Reboot {
+	if f.Kind == KillPart || f.Kind == CutLink || f.Kind == ClockJump || f.Kind == Reboot || f.Kind == ShortDisk {
 		return nil
 	}
 	return f.Nodes

@@ -3,7 +3,7 @@ package history
 import "tidewell/internal/lab/chaos/witness"
 
 // Step is a write, mark, rewind or look of the app that is rewound. Its record is apart from
-// the others', since it breaks their promises on purpose. Only writes overlap other steps.
+// the others', since it breaks their promises on purpose. Only writes and backups overlap other steps.
 type Step struct {
 	Span
 	Write witness.Request `json:"write,omitzero"`
@@ -14,6 +14,17 @@ type Step struct {
 	Fork  int64  `json:"fork,omitempty"`
 	Seen  *Seen  `json:"seen,omitempty"`
 	Error string `json:"error,omitempty"`
+	// Restored says that the fork came from the archive, and Backup that what is seen is a backup.
+	Restored bool `json:"restored,omitempty"`
+	Backup   bool `json:"backup,omitempty"`
+	// Denied says that the history, at the end of a failed rewind's span, did not show it.
+	Denied bool    `json:"denied,omitempty"`
+	Listed *Listed `json:"listed,omitempty"`
+}
+
+// Listed is the app's history.
+type Listed struct {
+	Points []uint64 `json:"points"`
 }
 
 // Seen is what a look has found.

@@ -35,6 +35,8 @@ type Options struct {
 	Zones       int      `help:"Spread the nodes over this many zones, 3 or more. Default: none."`
 	UpgradeFrom string   `type:"existingfile" placeholder:"PROGRAM" help:"An earlier tidewell, which each node runs until restart-next reaches it."`
 	NodeFlag    []string `sep:"none" help:"A flag for every node."`
+	// Archive gives the nodes one, in Dir.
+	Archive bool `kong:"-"`
 }
 
 // Cluster is a running cluster.
@@ -62,6 +64,13 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	secret := filepath.Join(opts.Dir, "secret")
 	if err := errors.Join(becomeRouter(), os.WriteFile(secret, []byte(c.dev.Token), 0o600)); err != nil {
 		return nil, err
+	}
+	if opts.Archive {
+		key := filepath.Join(opts.Dir, "archive-key")
+		if err := errors.Join(os.Mkdir(c.archiveDir(), 0o700), os.WriteFile(key, []byte(rand.Text()+rand.Text()), 0o600)); err != nil {
+			return nil, err
+		}
+		opts.NodeFlag = append(opts.NodeFlag, "--archive", c.archiveDir(), "--archive-key-file", key)
 	}
 	var seeds []string
 	for i := range opts.Nodes {
@@ -92,6 +101,8 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	return c, nil
 }
 
+func (c *Cluster) archiveDir() string { return filepath.Join(c.opts.Dir, "archive") }
+
 func start(nodes []*node) (err error) {
 	for _, n := range nodes {
 		err = errors.Join(err, n.Start())
@@ -110,8 +121,13 @@ func (c *Cluster) Addresses() chaos.Cluster {
 
 // Close ends every node at once, and unplugs the disks.
 func (c *Cluster) Close() (err error) {
-	c.dev.Kill()
+	var dropMarks []func() error
 	for _, n := range c.nodes {
+		dropMarks = append(dropMarks, n.findMarks())
+	}
+	c.dev.Kill()
+	for i, n := range c.nodes {
+		err = errors.Join(err, dropMarks[i]())
 		if n.disk != nil {
 			err = errors.Join(err, n.disk.Close())
 		}
@@ -124,7 +140,7 @@ func (c *Cluster) RemoveData() (err error) {
 	for _, n := range c.nodes {
 		err = errors.Join(err, os.RemoveAll(n.Dir), os.RemoveAll(n.diskFile()))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(c.archiveDir()))
 }
 
 // crashed reports the nodes that have ended by themselves.

@@ -77,10 +77,13 @@ func (s *strike) slowDrain() error {
 	return s.slowDisk(s.sleep)
 }
 
-// fillDisk takes all the free space of the victim's disk, and soon any that the node frees.
-func (s *strike) fillDisk() error {
+// shortDiskBytes is too little for a new mark, and enough for a small app's writes.
+const shortDiskBytes = 240 << 20
+
+// fillDisk takes all but so much of the free space of the victim's disk, and soon any that the node frees.
+func (s *strike) fillDisk(kind history.Kind, leftBytes int64) error {
 	const every = 100 * time.Millisecond
-	return s.during(history.FullDisk, "", []*node{s.victim}, func() error {
+	return s.during(kind, "", []*node{s.victim}, func() error {
 		filler, err := os.OpenFile(s.victim.Dir, os.O_RDWR|unix.O_TMPFILE, 0o600)
 		if err != nil {
 			return fmt.Errorf("fill a disk: %w", err)
@@ -89,7 +92,12 @@ func (s *strike) fillDisk() error {
 		var filling sync.WaitGroup
 		filling.Go(func() {
 			for again := true; again; again = wait.For(ctx, every) {
-				_ = unix.Fallocate(int(filler.Fd()), 0, 0, s.opts.DiskGiB<<30) // it fails, and keeps what it got
+				size := s.opts.DiskGiB << 30
+				if leftBytes > 0 {
+					size = mostSize(filler) - leftBytes
+					_ = filler.Truncate(size) // gives back what the node has used meanwhile
+				}
+				_ = unix.Fallocate(int(filler.Fd()), 0, 0, size) // it may fail, and keeps what it got
 			}
 		})
 		err = s.sleep()
@@ -99,14 +107,26 @@ func (s *strike) fillDisk() error {
 	})
 }
 
+// mostSize returns how large a file could become on its disk, or 0 if that is not known.
+func mostSize(file *os.File) int64 {
+	var own unix.Stat_t
+	var disk unix.Statfs_t
+	if unix.Fstat(int(file.Fd()), &own) != nil || unix.Fstatfs(int(file.Fd()), &disk) != nil {
+		return 0
+	}
+	return own.Blocks*sectorBytes + int64(disk.Bavail)*disk.Bsize
+}
+
 // cutPower ends nodes without a word to their peers, and drops what they have not synced.
 func (s *strike) cutPower(meanwhile func() error, nodes ...*node) error {
 	rest := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(nodes, n) })
 	return s.during(history.PowerLoss, "", nodes, func() error {
 		err := errors.Join(s.eachRoute(netlink.RuleAdd, nodes, rest), s.eachRoute(netlink.RuleAdd, rest, nodes))
 		var processes []process
+		reboots := map[*node]func() error{}
 		for _, n := range nodes {
 			processes = append(processes, n.freeze()...)
+			reboots[n] = s.beforeReboot(n)
 		}
 		for _, n := range nodes {
 			err = errors.Join(err, n.disk.CutPower())
@@ -116,7 +136,7 @@ func (s *strike) cutPower(meanwhile func() error, nodes ...*node) error {
 		}
 		for _, n := range nodes {
 			<-n.Exited()
-			err = errors.Join(err, n.disk.Remount())
+			err = errors.Join(err, n.disk.Remount(), reboots[n]())
 		}
 		return errors.Join(err, meanwhile(), s.eachRoute(netlink.RuleDel, nodes, rest), s.eachRoute(netlink.RuleDel, rest, nodes), start(nodes))
 	})

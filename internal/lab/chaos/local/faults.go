@@ -23,11 +23,12 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults  []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, overload, restart-next, reboot, zone-loss, zone-restart."`
-	IOPS    []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
-	Hold    time.Duration `default:"12s" help:"About how long a fault lasts."`
-	Calm    time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
-	Overlap float64       `placeholder:"SHARE" help:"The share of lasting faults, from 0 to 1, during which a second strikes another node."`
+	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-transaction, overload, restart-next, reboot, zone-loss, zone-restart."`
+	IOPS      []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
+	Hold      time.Duration `default:"12s" help:"About how long a fault lasts."`
+	Calm      time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
+	Overlap   float64       `placeholder:"SHARE" help:"The share of lasting faults, from 0 to 1, during which a second strikes another node."`
+	KeepMarks bool          `help:"Let a node keep what it has in /dev/shm through a power loss or a reboot, as if only it and its disk had failed."`
 }
 
 // healPatience bounds the wait for a node to rejoin, and for its replicas to be replaced.
@@ -69,7 +70,8 @@ var faults = map[string]func(*strike) error{
 	"bad-sectors":    (*strike).spoilSectors,
 	"drain-restart":  (*strike).drainAndRestart,
 	"drain-kill":     (*strike).drainAndKill,
-	"full-disk":      (*strike).fillDisk,
+	"full-disk":      func(s *strike) error { return s.fillDisk(history.FullDisk, 0) },
+	"short-disk":     func(s *strike) error { return s.fillDisk(history.ShortDisk, shortDiskBytes) },
 	"slow-disk":      func(s *strike) error { return s.slowDisk(s.sleep) },
 	"slow-drain":     (*strike).slowDrain,
 	"power-loss":     func(s *strike) error { return s.cutPower(s.sleep, s.victim) },
@@ -82,13 +84,15 @@ var faults = map[string]func(*strike) error{
 	"reboot":         (*strike).reboot,
 	"zone-loss":      func(s *strike) error { s.second = nil; return s.cutPower(s.sleep, s.zone()...) },
 	"zone-restart":   func(s *strike) error { return s.takeDown(history.Restart, func() error { return nil }, s.zone()...) },
+
+	"kill-in-transaction": (*strike).killInTransaction,
 }
 
 // needZones are the faults that a cluster with fewer than three zones cannot have.
 var needZones = []string{"zone-loss", "zone-restart"}
 
 // needDisks are the faults that plain folders cannot have.
-var needDisks = []string{"full-disk", "slow-disk", "slow-drain", "power-loss", "power-loss-all", "zone-loss"}
+var needDisks = []string{"full-disk", "short-disk", "slow-disk", "slow-drain", "power-loss", "power-loss-all", "zone-loss"}
 
 func (p Plan) kinds(cluster Options) []string {
 	if len(p.Faults) > 0 {
@@ -205,7 +209,7 @@ func (s *strike) sleep() (err error) {
 // during records a fault around do.
 func (s *strike) during(kind history.Kind, note string, nodes []*node, do func() error) error {
 	spared := s.spared(nodes, s.load.Stacks())
-	fault := history.Fault{Kind: kind, Note: note, Span: history.Span{Start: history.Now()}}
+	fault := history.Fault{Kind: kind, Note: note, Span: history.Span{Start: history.Now()}, Rebooted: kind == history.PowerLoss && !s.plan.KeepMarks}
 	for _, n := range nodes {
 		fault.Nodes = append(fault.Nodes, n.Name)
 	}

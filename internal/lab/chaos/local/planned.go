@@ -30,7 +30,7 @@ func (s *strike) reboot() error {
 		}
 		order.End = history.Now()
 		s.record.Add(history.Entry{Order: &order})
-		return s.restart()
+		return s.takeDown(history.Restart, s.beforeReboot(s.victim), s.victim)
 	})
 }
 

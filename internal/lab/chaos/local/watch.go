@@ -62,9 +62,7 @@ func (s *strike) noteHeldImages(since map[openImage]history.Time) {
 
 func (n *node) openImages() (byStack map[string][]openImage) {
 	byStack = map[string][]openImage{}
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID))
-	for _, descriptor := range descriptors {
-		path, _ := os.Readlink(descriptor)
+	for descriptor, path := range n.openFiles() {
 		if inside, isImage := strings.CutPrefix(path, filepath.Join(n.Dir, "images")+"/"); isImage {
 			id, _, _ := strings.Cut(inside, "/")
 			name := app.ID(id).Name()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -76,10 +78,32 @@ func AskCache(ctx context.Context, cache *redis.Client, r Request) (Reply, error
 	return reply, nil
 }
 
+// AskTransaction does a Transact: it advances two counters, and between them stores the padding.
+func AskTransaction(ctx context.Context, cache *redis.Client, r Request) (Reply, error) {
+	both := cache.TxPipeline()
+	first := both.Incr(ctx, "first")
+	both.Set(ctx, "padding", make([]byte, r.PadBytes), 0)
+	second := both.Incr(ctx, "second")
+	_, err := both.Exec(ctx)
+	return Reply{Count: first.Val(), Twin: second.Val()}, err
+}
+
 // NewCache returns a client that never repeats a command and sets no time limit of its own.
 func NewCache(options redis.Options) *redis.Client {
 	options.MaxRetries, options.ContextTimeoutEnabled = -1, true
 	options.ReadTimeout, options.WriteTimeout = time.Hour, time.Hour
 	options.Protocol, options.DisableIdentity = 2, true
 	return redis.NewClient(&options)
+}
+
+// An entry has a mark at each end, because a crash may leave part of one that was never synced.
+var appendedEntry = regexp.MustCompile(`<(\d+)>`)
+
+// ParseAppended returns the requests that the file of Append names.
+func ParseAppended(text []byte) (ids []int64) {
+	for _, match := range appendedEntry.FindAllSubmatch(text, -1) {
+		id, _ := strconv.ParseInt(string(match[1]), 10, 64) // digits
+		ids = append(ids, id)
+	}
+	return ids
 }

@@ -31,6 +31,7 @@ const (
 	HeldJob     Op = "held-job"      // work after the answer, for which the app holds sleep off
 	DelayedJob  Op = "delayed-job"   // the same, for which it asks to be woken
 	StandInLine Op = "stand-in-line" // for a turn of TurnTime
+	Transact    Op = "transact"      // MULTI and EXEC in the cache
 	Page        Op = "page"          // of a static site
 )
 
@@ -57,6 +58,8 @@ type Request struct {
 	Lasts time.Duration `json:"lasts_ns,omitempty"`
 	// UploadBytes is the length of the Upload that follows the request in its body.
 	UploadBytes int64 `json:"upload_bytes,omitempty"`
+	// PadBytes is how much lies between the halves of a Transact.
+	PadBytes int `json:"pad_bytes,omitempty"`
 }
 
 // Upload returns bytes that follow from the request's ID.
@@ -72,6 +75,8 @@ type Reply struct {
 	Count int64 `json:"count,omitempty"`
 	// Last is the write that gave the database's counter that value.
 	Last int64 `json:"last,omitempty"`
+	// Twin is the second counter of a Transact.
+	Twin int64 `json:"twin,omitempty"`
 	// Filling is the request that last found the cache empty.
 	Filling int64 `json:"filling,omitempty"`
 

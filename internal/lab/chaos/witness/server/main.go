@@ -147,6 +147,8 @@ func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply
 		return fill(ctx)
 	case request.Op.UsesCache():
 		return witness.AskCache(ctx, s.cache, request)
+	case request.Op == witness.Transact:
+		return witness.AskTransaction(ctx, s.cache, request)
 	case request.Op.IsJob():
 		return witness.Reply{}, s.takeJob(request)
 	case request.Op == witness.StandInLine:

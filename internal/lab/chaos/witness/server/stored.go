@@ -10,8 +10,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,9 +20,6 @@ const (
 	dataDir      = "/data"
 	appendedPath = dataDir + "/appended"
 )
-
-// An entry has a mark at each end, because a crash may leave part of one that was never synced.
-var appendedEntry = regexp.MustCompile(`<(\d+)>`)
 
 func appendToFile(id int64) (reply witness.Reply, err error) {
 	file, err := os.OpenFile(appendedPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -76,9 +71,6 @@ func (s *server) contents(ctx context.Context) (c witness.Contents, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return c, err
 	}
-	for _, match := range appendedEntry.FindAllSubmatch(text, -1) {
-		id, _ := strconv.ParseInt(string(match[1]), 10, 64) // digits
-		c.Appended = append(c.Appended, id)
-	}
+	c.Appended = witness.ParseAppended(text)
 	return c, nil
 }

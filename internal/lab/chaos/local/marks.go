@@ -1,0 +1,47 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewell/internal/store/group/marks"
+)
+
+// openFiles maps each of the node's descriptors to its file.
+func (n *node) openFiles() map[string]string {
+	files := map[string]string{}
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID))
+	for _, descriptor := range descriptors {
+		files[descriptor], _ = os.Readlink(descriptor) // it may have just been closed
+	}
+	return files
+}
+
+// findMarks returns a function that drops what the running node keeps in its machine's memory, as a reboot does.
+// The folder also has the files of other clusters.
+func (n *node) findMarks() (drop func() error) {
+	var own []string
+	if n.Running() {
+		for _, path := range n.openFiles() {
+			if filepath.Dir(path) == marks.Dir {
+				own = append(own, path)
+			}
+		}
+	}
+	return func() (err error) {
+		for _, path := range own {
+			err = errors.Join(err, os.Remove(path))
+		}
+		return err
+	}
+}
+
+// beforeReboot returns what is left to do for a reboot once the node has ended.
+func (s *strike) beforeReboot(n *node) (reboot func() error) {
+	if s.plan.KeepMarks {
+		return func() error { return nil }
+	}
+	return n.findMarks()
+}

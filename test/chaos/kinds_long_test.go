@@ -1,0 +1,41 @@
+//go:build long
+
+package chaos_test
+
+import (
+	"testing"
+
+	"tidewell/internal/lab/chaos/check"
+)
+
+// extraKinds are the loads that CI has no time for. Each has the faults that it is there for, and a guard without which its promise breaks.
+var extraKinds = []struct{ guard, flags, faults, promise string }{
+	{"mend", "--also transactions --durable-redis", "kill-in-transaction", check.Transactions},
+	{"halves", "--also backups --rewind-every 2s", "restart", check.WholeBackups},
+	{"caller", "--also cuts --rewind-every 1s --forks --chores-every 3s --calm 1m", "restart", check.CutVerbs},
+	{"lease", "--also domains --chores-every 1s", "restart", check.Names},
+	{"rank", "--also marks --rewind-every 4s --disk-gib 4 --hold 12s", "short-disk,full-disk", check.MarksKept},
+	{"upload", "--also restores --rewind-every 1s", "kill", check.Archive},
+}
+
+func TestExtraLoadsKeepTheirPromises(t *testing.T) {
+	for _, kind := range extraKinds {
+		t.Run(kind.promise, func(t *testing.T) {
+			t.Parallel()
+			requirePromises(t, "--nodes 3 --disk-gib 0 --chores-every 0 --calm 6s "+kind.flags, kind.faults, kind.promise)
+		})
+	}
+}
+
+func TestExtraLoadsReportTheirRemovedGuards(t *testing.T) {
+	for _, kind := range extraKinds {
+		t.Run(kind.guard, func(t *testing.T) {
+			requireReported(t, kind.guard, "--stacks 1 --rate 20 --faults "+kind.faults+" "+kind.flags, kind.promise)
+		})
+	}
+}
+
+func TestPromisesHoldWhenAPowerLossTakesTheMachinesMemory(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--keep-marks=false --nodes 3 --chores-every 0 --overlap 0.5", "power-loss,power-loss-all,reboot,kill")
+}
