@@ -20,6 +20,7 @@ func init() {
 
 type fleetVerb struct {
 	Play     fleetRun      `cmd:"" name:"run" help:"Play this machine's part in a whole run: join, make stacks, register, storms, faults and audit."`
+	Local    fleetLocal    `cmd:"" help:"Play a whole run on pretend machines, inject its faults, and check it."`
 	Times    fleetTimes    `cmd:"" help:"Print when each stage and fault of a run is due."`
 	Check    fleetCheck    `cmd:"" help:"Pool the machines' records of a run, and check them against the promises."`
 	Curves   fleetCurves   `cmd:"" help:"On one machine: grow in nodes, then in apps, sampling each step; then restart and kill nodes."`

@@ -29,7 +29,11 @@ func (p *player) inherit(ctx context.Context) (last *Record) {
 	if !slices.Contains(doom.hosts, ward) {
 		return nil
 	}
-	p.stage(ctx, "copy a doomed machine's record", p.times.lastStorm().Start.Add(-p.times.Lull/4), func(ctx context.Context) (err error) {
+	latest := doom.start
+	if p.times.hasLastStorm() {
+		latest = p.times.lastStorm().Start.Add(-p.times.Lull / 4)
+	}
+	p.stage(ctx, "copy a doomed machine's record", latest, func(ctx context.Context) (err error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			var r Record
 			if r, err = p.fetchRecord(ctx, ward); err != nil {

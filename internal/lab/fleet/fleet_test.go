@@ -5,9 +5,11 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/peer/peertest"
@@ -40,4 +42,11 @@ func TestRealNodesGrowRestartAndRepair(t *testing.T) {
 	require.Equal(t, 1, report.Killed)
 	require.Positive(t, report.Points[1].ResidentMB.Median)
 	require.Positive(t, report.Points[1].Connections.Median)
+}
+
+func TestWithoutALastStormRepairHas217Seconds(t *testing.T) {
+	var times Timetable
+	_, err := kong.Must(&times).Parse(strings.Fields("--machines a,b,c,d --start 1 --pause c --destroy d --last-storm none"))
+	require.NoError(t, err)
+	require.Equal(t, 217*time.Second, times.loadEnd().Add(times.Audit).Sub(times.doom().start))
 }

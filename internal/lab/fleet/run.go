@@ -167,7 +167,7 @@ func (p *player) playAll(ctx context.Context) {
 			meeting.Go(func() { p.meet(ctx, f) })
 		}
 	}
-	if slices.Contains(t.victims(), p.opts.Host) {
+	if slices.Contains(t.victims(), p.opts.Host) || t.LastStorm == "none" {
 		p.stage(ctx, lastSleepStage, t.loadEnd(), p.part.Sleep)
 	}
 	meeting.Wait()
@@ -187,7 +187,7 @@ func (p *player) blow(ctx context.Context, storm bench.Storm) {
 func (p *player) finish(ctx context.Context, awaitLoad func()) {
 	t := p.times
 	if slices.Contains(t.Destroy, p.opts.Host) {
-		if wait.For(ctx, time.Until(t.doom().start)) {
+		if t.hasLastStorm() && wait.For(ctx, time.Until(t.doom().start)) {
 			p.Kill()
 			fmt.Fprintln(p.progress, time.Now().Format(time.TimeOnly), "killed this machine's nodes")
 		}
@@ -199,7 +199,7 @@ func (p *player) finish(ctx context.Context, awaitLoad func()) {
 		p.part.Adopt(inherited.Stacks)
 		hosts = append(hosts, inherited.Host)
 	}
-	if len(t.Destroy) > 0 {
+	if t.hasLastStorm() {
 		p.blow(ctx, t.lastStorm())
 		p.part.Revive(ctx, "boots of the stacks that died awake, all at once", t.lastStorm().Doom)
 	}

@@ -31,7 +31,7 @@ type Timetable struct {
 	Isolate   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are cut off from all others."`
 	Pause     []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are paused while stacks fall asleep."`
 	Destroy   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Kill their own nodes in one more storm, and are lost for good. Keep them to one zone."`
-	LastStorm string        `group:"Faults, which you inject on time" default:"even" enum:"even,sharp" help:"That storm. They die in its middle, or half a second into a sharp one."`
+	LastStorm string        `group:"Faults, which you inject on time" default:"even" enum:"even,sharp,none" help:"That storm. They die in its middle, or half a second into a sharp one. With none, you destroy them after the other faults."`
 	Outage    time.Duration `group:"Faults, which you inject on time" default:"20s" help:"How long each fault lasts."`
 	Slack     time.Duration `group:"Faults, which you inject on time" default:"5s" help:"How late a fault may begin or end."`
 	Calm      time.Duration `group:"Faults, which you inject on time" default:"12s" help:"Load with no fault in force, before each."`
@@ -103,7 +103,10 @@ func (t *Timetable) storm(i int) bench.Storm {
 	return storm
 }
 
-// lastStorm follows the other faults, if any machine is to be destroyed.
+// hasLastStorm reports whether machines are to kill their own nodes in a storm.
+func (t *Timetable) hasLastStorm() bool { return len(t.Destroy) > 0 && t.LastStorm != "none" }
+
+// lastStorm follows the other faults.
 func (t *Timetable) lastStorm() bench.Storm {
 	series := fmt.Sprintf("%s %d, %s, %s", stormSeries, len(t.Storms)+1, t.LastStorm, withKills)
 	storm := stormOf(t.LastStorm, series, t.FaultStart(len(t.passingFaults())).Add(t.Lull))
@@ -118,10 +121,10 @@ func (t *Timetable) lastStorm() bench.Storm {
 func (t *Timetable) loadStart() time.Time { return t.stormStart(len(t.Storms)) }
 
 func (t *Timetable) loadEnd() time.Time {
-	if len(t.Destroy) > 0 {
+	if t.hasLastStorm() {
 		return t.lastStorm().Start.Add(t.Window + t.Lull)
 	}
-	return t.FaultStart(len(t.passingFaults()))
+	return t.FaultStart(len(t.faults()))
 }
 
 func (t *Timetable) end() time.Time { return t.loadEnd().Add(t.Audit + t.EachReplica) }
@@ -151,7 +154,10 @@ func (t *Timetable) passingFaults() (all []fault) {
 
 // doom returns the destruction, which has no hosts if none is planned.
 func (t *Timetable) doom() fault {
-	return fault{history.Wipe, t.Destroy, t.lastStorm().Doom.At}
+	if t.hasLastStorm() {
+		return fault{history.Wipe, t.Destroy, t.lastStorm().Doom.At}
+	}
+	return fault{history.Wipe, t.Destroy, t.FaultStart(len(t.passingFaults()))}
 }
 
 func (t *Timetable) faults() []fault {
@@ -173,7 +179,7 @@ func (t *Timetable) Print(w io.Writer) {
 	}
 	line(t.loadStart(), "load")
 	for _, f := range t.faults() {
-		if f.kind == history.Wipe {
+		if f.kind == history.Wipe && t.hasLastStorm() {
 			line(t.lastStorm().Start, t.lastStorm().Series)
 		}
 		if line(f.start, string(f.kind), strings.Join(f.hosts, ",")); f.kind != history.Wipe {

@@ -121,13 +121,8 @@ func (c *Cluster) Addresses() chaos.Cluster {
 
 // Close ends every node at once, and unplugs the disks.
 func (c *Cluster) Close() (err error) {
-	var dropMarks []func() error
+	err = endForGood(c.nodes)
 	for _, n := range c.nodes {
-		dropMarks = append(dropMarks, n.findMarks())
-	}
-	c.dev.Kill()
-	for i, n := range c.nodes {
-		err = errors.Join(err, dropMarks[i]())
 		if n.disk != nil {
 			err = errors.Join(err, n.disk.Close())
 		}

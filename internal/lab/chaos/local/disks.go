@@ -119,27 +119,32 @@ func mostSize(file *os.File) int64 {
 
 // cutPower ends nodes without a word to their peers, and drops what they have not synced.
 func (s *strike) cutPower(meanwhile func() error, nodes ...*node) error {
+	return s.during(history.PowerLoss, "", nodes, func() error { return s.withoutPower(nodes, meanwhile) })
+}
+
+// routesAround is eachRoute for all that the nodes and the others send to each other.
+func (s *strike) routesAround(change func(*netlink.Rule) error, nodes []*node) error {
 	rest := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(nodes, n) })
-	return s.during(history.PowerLoss, "", nodes, func() error {
-		err := errors.Join(s.eachRoute(netlink.RuleAdd, nodes, rest), s.eachRoute(netlink.RuleAdd, rest, nodes))
-		var processes []process
-		reboots := map[*node]func() error{}
-		for _, n := range nodes {
-			processes = append(processes, n.freeze()...)
-			reboots[n] = s.beforeReboot(n)
-		}
-		for _, n := range nodes {
-			err = errors.Join(err, n.disk.CutPower())
-		}
-		for _, p := range processes {
-			_ = p.Kill() // it may have just ended
-		}
-		for _, n := range nodes {
-			<-n.Exited()
-			err = errors.Join(err, n.disk.Remount(), reboots[n]())
-		}
-		return errors.Join(err, meanwhile(), s.eachRoute(netlink.RuleDel, nodes, rest), s.eachRoute(netlink.RuleDel, rest, nodes), start(nodes))
-	})
+	return errors.Join(s.eachRoute(change, nodes, rest), s.eachRoute(change, rest, nodes))
+}
+
+func (s *strike) withoutPower(nodes []*node, meanwhile func() error) error {
+	err := s.routesAround(netlink.RuleAdd, nodes)
+	var processes []process
+	reboots := map[*node]func() error{}
+	for _, n := range nodes {
+		processes = append(processes, n.freeze()...)
+		reboots[n] = s.beforeReboot(n)
+	}
+	for _, n := range nodes {
+		err = errors.Join(err, n.disk.CutPower())
+	}
+	kill(processes)
+	for _, n := range nodes {
+		<-n.Exited()
+		err = errors.Join(err, n.disk.Remount(), reboots[n]())
+	}
+	return errors.Join(err, meanwhile(), s.routesAround(netlink.RuleDel, nodes), start(nodes))
 }
 
 // empty leaves the node's folder itself, which may be a mount.

@@ -9,10 +9,10 @@ import (
 	"tidewell/internal/store/group/marks"
 )
 
-// openFiles maps each of the node's descriptors to its file.
-func (n *node) openFiles() map[string]string {
+// openFiles maps each of a process's descriptors to its file.
+func openFiles(pid int) map[string]string {
 	files := map[string]string{}
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID))
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	for _, descriptor := range descriptors {
 		files[descriptor], _ = os.Readlink(descriptor) // it may have just been closed
 	}
@@ -23,8 +23,8 @@ func (n *node) openFiles() map[string]string {
 // The folder also has the files of other clusters.
 func (n *node) findMarks() (drop func() error) {
 	var own []string
-	if n.Running() {
-		for _, path := range n.openFiles() {
+	for _, p := range family(n.PID, func(process) {}) {
+		for _, path := range openFiles(p.Pid) {
 			if filepath.Dir(path) == marks.Dir {
 				own = append(own, path)
 			}
@@ -32,7 +32,7 @@ func (n *node) findMarks() (drop func() error) {
 	}
 	return func() (err error) {
 		for _, path := range own {
-			err = errors.Join(err, os.Remove(path))
+			err = errors.Join(err, os.RemoveAll(path))
 		}
 		return err
 	}

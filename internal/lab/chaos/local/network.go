@@ -59,8 +59,10 @@ func becomeRouter() error {
 	return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0)
 }
 
+func hostIP(number int) net.IP { return net.IPv4(10, 0, byte(number), 2) }
+
 func newHost(number int) (*host, error) {
-	h := &host{ip: net.IPv4(10, 0, byte(number), 2)}
+	h := &host{ip: hostIP(number)}
 	router := net.IPv4(10, 0, byte(number), 1)
 	outer := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprint("node", number)}, PeerName: "eth0"}
 	var inside *netlink.Handle

@@ -1,9 +1,11 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -50,4 +52,27 @@ func (n *node) pause() (resume func()) {
 			_ = stopped[len(stopped)-1-i].Signal(syscall.SIGCONT)
 		}
 	}
+}
+
+func kill(processes []process) {
+	for _, p := range processes {
+		_ = p.Kill() // it may have just ended
+	}
+}
+
+// endForGood kills nodes at one instant, and leaves nothing of them in the machine's memory.
+func endForGood(nodes []*node) (err error) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Running() })
+	var dropMarks []func() error
+	for _, n := range nodes {
+		dropMarks = append(dropMarks, n.findMarks())
+	}
+	for _, n := range nodes {
+		n.Signal(syscall.SIGKILL)
+	}
+	for i, n := range nodes {
+		<-n.Exited()
+		err = errors.Join(err, dropMarks[i]())
+	}
+	return err
 }

@@ -62,7 +62,7 @@ func (s *strike) noteHeldImages(since map[openImage]history.Time) {
 
 func (n *node) openImages() (byStack map[string][]openImage) {
 	byStack = map[string][]openImage{}
-	for descriptor, path := range n.openFiles() {
+	for descriptor, path := range openFiles(n.PID) {
 		if inside, isImage := strings.CutPrefix(path, filepath.Join(n.Dir, "images")+"/"); isImage {
 			id, _, _ := strings.Cut(inside, "/")
 			name := app.ID(id).Name()
