@@ -100,6 +100,30 @@ func TestAMonthAsleepCountsAndIsNotReplayed(t *testing.T) {
 	}
 }
 
+// Such timers make up for a sleep as they do for SIGSTOP on plain Linux.
+func TestFixedRateTimersNeitherStopNorOutrunTheClock(t *testing.T) {
+	t.Parallel()
+	const period, asleep = 20 * time.Millisecond, 2 * time.Second
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	began := time.Now()
+	d := deploy(t, c, "ticker", source(t, "ticker"))
+	var before, later map[string]int
+	d.get("/").JSON(t, &before)
+	require.Len(t, before, 2)
+	counted := time.Now()
+	d.sleep()
+	time.Sleep(asleep)
+	d.wake("/")
+	for name := range before {
+		d.Eventually(name+" keeps time again", func() bool {
+			due := time.Since(counted) - asleep/4
+			d.get("/").JSON(t, &later)
+			return due > asleep && time.Duration(later[name]-before[name])*period > due
+		})
+		require.Less(t, time.Duration(later[name])*period, time.Since(began), "%s has ticks that were never due", name)
+	}
+}
+
 func TestNodeCollectsItsIdleHeapAfterAWakeAndNotInIt(t *testing.T) {
 	t.Parallel()
 	dir := source(t, "timers")

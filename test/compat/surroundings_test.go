@@ -5,36 +5,21 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/test/harness"
 )
 
-// inOwnNetwork runs the test again in a new network namespace, and reports whether this is that run.
-func inOwnNetwork(t *testing.T) bool {
-	const marker = "COMPAT_OWN_NETWORK"
-	if os.Getenv(marker) != "" {
-		run(t, ".", "ip", "link", "set", "lo", "up")
-		return true
-	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	cmd.Env, cmd.SysProcAttr = append(os.Environ(), marker+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-	output, err := cmd.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return false
-}
-
 func TestOutboundConnectionIsResetAtOnce(t *testing.T) {
 	t.Parallel()
-	if !inOwnNetwork(t) {
+	if !peertest.InOwnNetwork(t) {
 		return
 	}
 	const outside = "203.0.113.1"

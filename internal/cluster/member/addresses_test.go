@@ -2,11 +2,14 @@ package member
 
 import (
 	"net/netip"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/peer/peertest"
 )
 
 func TestANodesPortsAreKnownAtAllOfItsAddresses(t *testing.T) {
@@ -26,19 +29,18 @@ func TestANodesPortsAreKnownAtAllOfItsAddresses(t *testing.T) {
 }
 
 func TestANodePublishesTheAddressesThatItGains(t *testing.T) {
-	if publishedAddresses() == "" {
-		t.Skip("this machine has only loopback addresses")
+	if !peertest.InOwnNetwork(t) {
+		return
 	}
-	const atStart = "192.0.2.1"
+	const gained = "192.0.2.1"
 	l := start(t, configs(t, 1, 1)...)[0]
-	l.announceMu.Lock()
-	l.self.Addresses = atStart
-	l.announceMu.Unlock()
-	l.announce()
-	require.Eventually(t, func() bool {
+	addresses := func() string {
 		listed, _ := l.record(l.selfID)
-		return listed.Addresses != atStart && listed.Addresses != ""
-	}, patience, 20*time.Millisecond)
+		return listed.Addresses
+	}
+	require.Empty(t, addresses())
+	require.NoError(t, exec.Command("ip", "address", "add", gained, "dev", "lo").Run())
+	require.Eventually(t, func() bool { return addresses() == gained }, patience, 20*time.Millisecond)
 }
 
 func TestANodesPortsAreKnownHoweverManyAddressesItHas(t *testing.T) {

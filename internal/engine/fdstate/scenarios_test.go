@@ -144,11 +144,16 @@ func TestWhatSurvivesInTmpSurvivesOnAVolume(t *testing.T) {
 func TestTimersCountALongSleep(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"test_timers_on_clocks_that_count_the_sleep", "test_ticks_of_the_boot_clock"} {
-		p := start(t, name)
-		p.Sleep()
-		time.Sleep(2 * time.Second) // the passing of time is what is tested
-		p.Wake()
-		require.Equal(t, "passed", p.Ask("2"))
+		// A timer may be late by its save, so only a much longer sleep shows whether it was counted.
+		for asleep, isTelling := 2*time.Second, false; !isTelling; asleep *= 2 {
+			p := start(t, name)
+			began := time.Now()
+			p.Sleep()
+			time.Sleep(asleep) // the passing of time is what is tested
+			p.Wake()
+			require.Equal(t, "passed", p.Ask(fmt.Sprint(asleep.Seconds())))
+			isTelling = time.Since(began)-asleep < asleep/2
+		}
 	}
 }
 

@@ -12,9 +12,7 @@ import (
 
 func keepLibrariesOnDiskOf(t *testing.T, size string) error {
 	dir, libraries := t.TempDir(), t.TempDir()
-	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size="+size); err != nil {
-		t.Skipf("mount a small disk: %v", err)
-	}
+	require.NoError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size="+size), "mount a small disk")
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
 	install(t, filepath.Join(libraries, "plpgsql.so"), "old")
 	s := openStore(t, dir)

@@ -57,6 +57,12 @@ func TestManyFaultsInAPartInstallThatPartAndNoMore(t *testing.T) {
 	o := follow(fastDisk, time.Millisecond, scattered(touched, part))
 	require.Less(t, o.faults, touched/3)
 	known.Bug(t, "wake-target-missed", func(t known.T) { require.Less(t, o.faults, touched/4) })
+	known.Bug(t, "wake-target-missed", func(t known.T) {
+		const widePart = heapPages / 8
+		wide := follow(fastDisk, time.Millisecond, scattered(touched, widePart))
+		require.Less(t, wide.faults, touched/4, "each fault is a read")
+		require.Less(t, wide.installed, widePart/4)
+	})
 	require.LessOrEqual(t, o.installed, part)
 	require.Less(t, follow(fastDisk, time.Millisecond, scattered(touched, heapPages)).installed, 4*touched, "they are too far apart")
 

@@ -1,7 +1,6 @@
 package urgent_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -42,10 +41,9 @@ func TestAReaderThatKeepsAnUrgentWriterWaitingRunsAsUrgently(t *testing.T) {
 		lent = strings.Fields(stat)[priority-1] == "-2"
 	}
 	over.Store(true)
-	if err := <-ended; errors.Is(err, unix.EPERM) {
-		t.Skip("this cgroup allows no real-time threads")
-	}
-	require.True(t, lent)
+	refusal := kernelsRefusal()
+	require.ErrorIs(t, <-ended, refusal)
+	require.Equal(t, refusal == nil, lent)
 }
 
 func TestMoreReadersAndWritersThanSectionsAllGetThrough(t *testing.T) {

@@ -1,7 +1,6 @@
 package urgent_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -16,6 +15,16 @@ import (
 func isUrgent() bool {
 	attr, err := unix.SchedGetAttr(0, 0)
 	return err == nil && attr.Policy == unix.SCHED_FIFO
+}
+
+// kernelsRefusal returns what any thread here gets that asks for real time, which some cgroups do not allow.
+func kernelsRefusal() error {
+	return stub.OnOwnThread(func() error {
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0); err != nil {
+			return err
+		}
+		return unix.SchedSetAttr(0, &unix.SchedAttr{}, 0)
+	})
 }
 
 func TestAJobThatSpinsGoesOnAsAnOrdinaryOne(t *testing.T) {
@@ -37,10 +46,7 @@ func TestAJobThatSpinsGoesOnAsAnOrdinaryOne(t *testing.T) {
 		}
 		return nil
 	})
-	if errors.Is(err, unix.EPERM) {
-		t.Skip("this cgroup allows no real-time threads")
-	}
-	require.NoError(t, err)
+	require.ErrorIs(t, err, kernelsRefusal())
 }
 
 func TestABudgetAllowsItsBurstAndThenItsRate(t *testing.T) {

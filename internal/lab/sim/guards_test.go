@@ -50,6 +50,8 @@ func TestAnExactBuild(t *testing.T) {
 		sideBySide("catches the loss of "+string(guard), func(t *testing.T) {
 			for seed := 1; seed <= 100; seed++ {
 				if out, err := run(t, guard, "^TestPlannedSteps$", "-seeds", "1", "-seed", strconv.Itoa(seed)); err != nil && strings.Contains(out, report) {
+					out, err = run(t, "", "^TestPlannedSteps$", "-seeds", "1", "-seed", strconv.Itoa(seed))
+					require.NoError(t, err, "the guard does not hold in a seed that needs it: %s", out)
 					return
 				}
 			}
