@@ -7,9 +7,10 @@ IN_A_PACKAGE := $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 # Under systemd, the tests of limits need a cgroup with every controller.
 SCOPE := $(if $(wildcard /run/systemd/system),systemd-run --quiet --scope -p Delegate=yes)
 
-# Runs tests, and records the duration of each in bin/tests-NAME.json.
+# Runs tests, and records the output and duration of each in bin/tests-NAME.json. The causes of any failures come last.
 GOTESTSUM := go run gotest.tools/gotestsum@v1.13.0
-run_tests = mkdir -p bin && $(SCOPE) $(GOTESTSUM) --jsonfile-timing-events bin/tests-$(1).json -- -count=1
+run_tests = mkdir -p bin && $(SCOPE) $(GOTESTSUM) --jsonfile bin/tests-$(1).json -- -count=1 $(2) || \
+	{ go run ./internal/lab/causes <bin/tests-$(1).json; exit 1; }
 
 .PHONY: deb demo fuzz journal build setup test test-quick test-long slowest lint
 
@@ -29,12 +30,12 @@ setup:
 # The packages under test/ drive real node processes, which the race detector would not see into.
 # They run one at a time: each starts dozens of nodes, whose cgroups all queue for one lock in the kernel.
 test: setup
-	$(call run_tests,units) -p $(AT_ONCE) -parallel $(IN_A_PACKAGE) -race -timeout 20m ./cmd/... ./internal/...
-	$(call run_tests,clusters) -p 1 -parallel $(IN_A_PACKAGE) -timeout 40m ./test/...
+	$(call run_tests,units,-p $(AT_ONCE) -parallel $(IN_A_PACKAGE) -race -timeout 20m ./cmd/... ./internal/...)
+	$(call run_tests,clusters,-p 1 -parallel $(IN_A_PACKAGE) -timeout 40m ./test/...)
 
 # The unit tests and the simulation, without the race detector.
 test-quick: setup
-	$(call run_tests,quick) -p $$(( 4 * $(AT_ONCE) )) ./cmd/... ./internal/...
+	$(call run_tests,quick,-p $$(( 4 * $(AT_ONCE) )) ./cmd/... ./internal/...)
 
 # Lists the slowest tests of the last `make test`.
 slowest:
@@ -44,7 +45,7 @@ test-long:
 	@command -v micromamba >/dev/null || { echo "Install micromamba first: these tests take SeaweedFS, Gitea and the current Node from conda-forge." >&2; exit 1; }
 	@scripts/setup scripts/packages-long.txt
 	command -v weed || micromamba create -q -y -p $(CURDIR)/bin/seaweedfs -c conda-forge seaweedfs=4.18
-	$(SCOPE) go test -count=1 -p $(AT_ONCE) -tags long -timeout 120m ./...
+	$(call run_tests,long,-p $(AT_ONCE) -tags long -timeout 120m ./...)
 
 # A count of runs, since Go 1.26 can report the end of a time limit as a failure.
 fuzz: setup

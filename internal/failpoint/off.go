@@ -18,3 +18,6 @@ func Overslept() time.Duration { return 0 }
 
 // Paged reports whether a test has every part paged, as if it were too large to load whole.
 func Paged() bool { return false }
+
+// AtMost returns a long time, unless a test has cut it.
+func AtMost(_ string, usual time.Duration) time.Duration { return usual }

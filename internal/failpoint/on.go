@@ -93,3 +93,11 @@ func Overslept() time.Duration {
 
 // Paged reports whether a test has every part paged, as if it were too large to load whole, by $TIDEWELL_PAGED.
 func Paged() bool { return os.Getenv("TIDEWELL_PAGED") != "" }
+
+// AtMost returns a long time, unless a test has cut it by $TIDEWELL_AT_MOST_NAME.
+func AtMost(name string, usual time.Duration) time.Duration {
+	if limit, err := time.ParseDuration(os.Getenv("TIDEWELL_AT_MOST_" + name)); err == nil {
+		return min(limit, usual)
+	}
+	return usual
+}

@@ -285,7 +285,7 @@ func (n *node) fetchFiles(ctx context.Context, id app.ID, files []kept.File) {
 
 // keepSweeping makes up for callbacks that a crash or an absent peer cut short.
 func (n *node) keepSweeping() {
-	for ok := true; ok; ok = wait.For(n.ctx, n.stacks.ChoreGap(sweepEvery)) {
+	for ok := true; ok; ok = wait.For(n.ctx, failpoint.AtMost("SWEEP", n.stacks.ChoreGap(sweepEvery))) {
 		n.sweepBuilds()
 		if err := n.sweep(); err != nil {
 			n.logger.Warn("unused files were not removed", "error", err)

@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
@@ -22,7 +23,7 @@ func isScrubbedIn(hour time.Time, id app.ID, node peer.ID) bool {
 
 // scrubForever skips no hour, even if an earlier one's work has run late.
 func (m *Manager) scrubForever() {
-	for hour := time.Now().Add(time.Hour); wait.For(m.ctx, time.Until(hour)); hour = hour.Add(time.Hour) {
+	for hour := time.Now().Add(time.Hour); wait.For(m.ctx, failpoint.AtMost("SCRUB", time.Until(hour))); hour = hour.Add(time.Hour) {
 		for _, id := range m.Held() {
 			if !isScrubbedIn(hour, id, m.self) {
 				continue

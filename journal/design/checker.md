@@ -311,8 +311,10 @@ answers on outbound connections. All of these form one history, so a stale answe
 | `kill`, `kill-all`, `kill-part`, `restart`, `pause` | SIGKILL for a node, all nodes or one part; SIGTERM; SIGSTOP for a node and its stacks |
 | `partition`, `split`, `one-way`, `cut-link` | Packets are dropped around one node; around two; in one direction; between two |
 | `wipe`, `rollback` | A node starts with an empty folder, or an older copy of it |
-| `power-loss`, `power-loss-all` | The file system is shut down with neither its page cache nor its journal flushed, and peers hear nothing more. Writes that had reached the device stay, flushed or not. |
+| `power-loss`, `power-loss-all` | The file system is shut down with neither its page cache nor its journal flushed, and peers hear nothing more. Writes that had reached the device stay, flushed or not. The node also loses its marks in `/dev/shm`, as it does in `reboot`, unless given `--keep-marks`. |
 | `full-disk` | All free space of a disk is taken, and within 0.1 s any that the node frees |
+| `short-disk` | The same, but for 240 MiB |
+| `kill-in-transaction` | A home is killed while its cache takes transactions of 2 MiB, and the next home after three small ones |
 | `slow-disk`, `slow-drain` | A disk is capped at 10 MiB/s and one of `--iops` (10 or 200). A synced write takes about 8 operations. `slow-drain` also drains that node, or one time in four another. |
 | `bad-sectors` | A node is killed, and starts with 32 sectors of its logs, volumes and images overwritten. It is drained afterwards. |
 | `drain-kill`, `drain-restart` | One node is drained, and soon afterwards another is killed; or meanwhile another gets SIGTERM |
@@ -331,6 +333,14 @@ A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB
 | `epoch` | `one-writer` |
 | `fsync` | `linearizable` |
 | `spend` | `images` |
+| `mend` | `transactions` |
+| `halves` | `whole-backups` |
+| `caller` | `cut-verbs` |
+| `lease` | `names` |
+| `rank` | `marks-kept` |
+| `upload` | `archive` |
+
+The last six need [loads of their own](checker-kinds.md), and run under the tag `long`.
 
 ## Promises that other tests cover
 

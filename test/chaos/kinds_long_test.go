@@ -11,11 +11,11 @@ import (
 // extraKinds are the loads that CI has no time for. Each has the faults that it is there for, and a guard without which its promise breaks.
 var extraKinds = []struct{ guard, flags, faults, promise string }{
 	{"mend", "--also transactions --durable-redis", "kill-in-transaction", check.Transactions},
-	{"halves", "--also backups --rewind-every 2s", "restart", check.WholeBackups},
+	{"halves", "--also backups --rewind-every 8s --calm 20s", "restart", check.WholeBackups},
 	{"caller", "--also cuts --rewind-every 1s --forks --chores-every 3s --calm 1m", "restart", check.CutVerbs},
 	{"lease", "--also domains --chores-every 1s", "restart", check.Names},
 	{"rank", "--also marks --rewind-every 4s --disk-gib 4 --hold 12s", "short-disk,full-disk", check.MarksKept},
-	{"upload", "--also restores --rewind-every 1s", "kill", check.Archive},
+	{"upload", "--also restores --rewind-every 1s --calm 20s", "kill", check.Archive},
 }
 
 func TestExtraLoadsKeepTheirPromises(t *testing.T) {

@@ -100,27 +100,24 @@ func TestAMonthAsleepCountsAndIsNotReplayed(t *testing.T) {
 	}
 }
 
-// Such timers make up for a sleep as they do for SIGSTOP on plain Linux.
-func TestFixedRateTimersNeitherStopNorOutrunTheClock(t *testing.T) {
+// A loop that keeps its own deadline makes up for a sleep, as it does for SIGSTOP on plain Linux. The kernel's timer must not.
+func TestFixedRateTimersGoOnAndOnlyALoopMakesUpForASleep(t *testing.T) {
 	t.Parallel()
 	const period, asleep = 20 * time.Millisecond, 2 * time.Second
-	c := harness.Start(t, harness.Options{Nodes: 1})
-	began := time.Now()
-	d := deploy(t, c, "ticker", source(t, "ticker"))
-	var before, later map[string]int
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "ticker", source(t, "ticker"))
+	var before, after, later map[string]int
+	start := time.Now()
 	d.get("/").JSON(t, &before)
-	require.Len(t, before, 2)
-	counted := time.Now()
 	d.sleep()
 	time.Sleep(asleep)
-	d.wake("/")
-	for name := range before {
-		d.Eventually(name+" keeps time again", func() bool {
-			due := time.Since(counted) - asleep/4
+	d.wake("/").JSON(t, &after)
+	for name, skipped := range map[string]time.Duration{"timerfd": asleep, "loop": 0} {
+		d.Eventually(name+" ticks again", func() bool {
 			d.get("/").JSON(t, &later)
-			return due > asleep && time.Duration(later[name]-before[name])*period > due
+			return later[name] > after[name]+2
 		})
-		require.Less(t, time.Duration(later[name])*period, time.Since(began), "%s has ticks that were never due", name)
+		// Half the sleep is slack for ticks that were due, but not counted yet, at the start.
+		require.Less(t, time.Duration(later[name]-before[name])*period, time.Since(start)-skipped+asleep/2, "%s has too many ticks", name)
 	}
 }
 

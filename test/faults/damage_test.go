@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -156,4 +157,18 @@ func giveOwnDisk(t *testing.T, c *harness.Cluster, n *dev.Node) {
 	device := filepath.Join(harness.TempDir(t), "disk")
 	run(t, "mkfs.ext4", "-q", device, "1G")
 	changeDisk(t, c, n, "-o", "loop", device)
+}
+
+func TestPrepareRebootReportsAStackWhoseStateCannotBeRead(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	home := c.Nodes[0]
+	a := deployTenant(t, c, "tally", home)
+	a.sleep()
+	a.awaitRest(home)
+	home.Kill()
+	state := filepath.Join(a.machineDir(home), "state")
+	require.NoError(t, errors.Join(os.Remove(state), os.Mkdir(state, 0o700)))
+	c.Restart(home)
+	require.Contains(t, c.Refused("prepare-reboot", home.Name), "stop tally")
 }

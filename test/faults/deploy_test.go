@@ -91,3 +91,25 @@ func TestACommandAndABackupOutlastTheStopOfTheNodeThatWasCalled(t *testing.T) {
 	require.NoError(t, saved())
 	c.Eventually("the node exits", func() bool { return !entry.Running() })
 }
+
+func TestNoReleaseIsRecordedOnceItsEntryHasFallenSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	entry, home := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", home)
+	trap, change := c.Arm(home, "deploy.tried", "wait"), c.Command("env", "set", a.name, "UNHEARD=yes")
+	ended := inBackground(change.Run)
+	trap.Await()
+	entry.Signal(syscall.SIGSTOP)
+	c.Eventually("the entry stands still", func() bool { return c.Live() != entry })
+	trap.Release()
+	var next client.End
+	c.Eventually("another deploy can run", func() bool {
+		var err error
+		next, err = c.API(home).Deploy(c.Context(), a.name, client.Change{NoStart: true}, nil)
+		return err == nil
+	})
+	entry.Kill()
+	require.Error(t, ended())
+	require.NotContains(t, c.Tidewell("env", "list", a.name), "UNHEARD", "in release %d", next.Version)
+}

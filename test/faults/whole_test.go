@@ -3,6 +3,7 @@ package faults
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +73,21 @@ func TestANodeDiesInTheMiddleOfAWholeLoad(t *testing.T) {
 	require.False(t, answered)
 	a.writeAndRead(via)
 	a.ballast(via)
+}
+
+func TestAWholeLoadWhoseReadsHangMovesItsStack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--eager-restore")
+	home, via := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", home)
+	a.loadBallast()
+	a.write(home)
+	a.sleep()
+	a.awaitStandby()
+	trap, began := c.Arm(home, "image.read", "delay 1h"), time.Now()
+	a.readSince(began, via)
+	require.NotEqual(t, home, a.owner())
+
+	trap.Release()
+	a.writeAndRead(home)
 }

@@ -17,6 +17,8 @@ package harness
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,7 +59,7 @@ type Cluster struct {
 }
 
 // Start starts a cluster that is killed and removed when the test ends. If the test
-// has failed, the end of each node's log is shown; TIDEWELL_KEEP=1 keeps the folder too.
+// has failed, each node's log is kept and its end shown; TIDEWELL_KEEP=1 keeps the whole folder.
 func Start(t testing.TB, opts Options) *Cluster {
 	t.Helper()
 	if opts.Nodes == 0 {
@@ -100,11 +102,32 @@ func TempDir(t testing.TB) string {
 	t.Cleanup(func() {
 		if t.Failed() && os.Getenv("TIDEWELL_KEEP") != "" {
 			t.Logf("kept %s", dir)
-		} else if err := os.RemoveAll(dir); err != nil {
+			return
+		} else if t.Failed() {
+			keepLogs(t, dir)
+		}
+		if err := os.RemoveAll(dir); err != nil {
 			t.Errorf("clean up: %v", err)
 		}
 	})
 	return dir
+}
+
+// keepLogs moves the nodes' logs and the checker's record to a folder beside dir.
+func keepLogs(t testing.TB, dir string) {
+	kept := dir + "-logs"
+	for _, pattern := range []string{"*.log", "*/*.log", "*/*.jsonl.gz"} {
+		names, _ := fs.Glob(os.DirFS(dir), pattern) // the patterns are sound
+		for _, name := range names {
+			to := filepath.Join(kept, name)
+			if err := errors.Join(os.MkdirAll(filepath.Dir(to), 0o755), os.Rename(filepath.Join(dir, name), to)); err != nil {
+				t.Logf("keep a log: %v", err)
+			}
+		}
+	}
+	if _, err := os.Stat(kept); err == nil {
+		t.Logf("the logs are in %s", kept)
+	}
 }
 
 // With returns the same cluster for use in a subtest.

@@ -14,11 +14,12 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/format"
 	"tidewell/internal/store/group"
 )
 
-// The first node stands in for the leader of a shard.
-func TestFewNodesOfALargeClusterCallALeader(t *testing.T) {
+// startLarge starts a cluster whose first node stands in for the leader of a shard, and notes who calls it.
+func startLarge(t *testing.T, level format.Level) (dirs map[peer.ID]*Directory, leader peer.ID, callers *sync.Map) {
 	const nodes = 80
 	lists, dirs := make([]*member.List, nodes), map[peer.ID]*Directory{}
 	seed := peertest.ReserveAddr(t)
@@ -28,20 +29,40 @@ func TestFewNodesOfALargeClusterCallALeader(t *testing.T) {
 			addr = "127.0.0.1:0"
 		}
 		list, err := member.Start(t.Context(), member.Config{
-			Dir: dir, GuardedDir: filepath.Join(dir, "groups"), Key: peertest.Key, PeerAddr: addr, Join: []string{seed}, Logger: slog.New(slog.DiscardHandler),
+			Dir: dir, GuardedDir: filepath.Join(dir, "groups"), Key: peertest.Key, PeerAddr: addr, Join: []string{seed}, Level: level, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = list.Close() })
 		list.Peers.SetReady()
 		lists[i], dirs[list.Self().ID] = list, New(list, nil)
 	}
-	leader := lists[0].Self().ID
-	var callers sync.Map
+	leader, callers = lists[0].Self().ID, new(sync.Map)
 	peer.Handle(lists[0].Peers, serveCall, func(_ context.Context, from peer.ID, _ request) (reply, error) {
 		callers.Store(from, true)
 		return reply{Version: 1}, nil
 	})
 	dirs[leader].Announce(shardOf("key"), group.Members{Voters: []peer.ID{leader}})
+	return dirs, leader, callers
+}
+
+func TestNoChangeGoesThroughAGatewayOfAnEarlierRelease(t *testing.T) {
+	dirs, leader, callers := startLarge(t, format.Five-1)
+	require.Eventually(t, func() bool {
+		for id, d := range dirs {
+			if gateway := d.gateway(); gateway != 0 && gateway != leader {
+				if _, err := d.Put(t.Context(), "key", nil, AnyVersion); err == nil {
+					_, calledItself := callers.Load(id)
+					assert.True(t, calledItself)
+					return true
+				}
+			}
+		}
+		return false
+	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestFewNodesOfALargeClusterCallALeader(t *testing.T) {
+	dirs, leader, callers := startLarge(t, format.Current)
 	put := func(d *Directory) error {
 		_, err := d.Put(t.Context(), "key", nil, AnyVersion)
 		return err

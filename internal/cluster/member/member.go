@@ -62,6 +62,8 @@ type Config struct {
 	// ProbeGap is the time between probes of a healthy neighbour; zero means 3 s.
 	ProbeGap time.Duration
 	Logger   *slog.Logger
+	// Level, if set, lets a test play a node of an earlier release.
+	Level format.Level
 }
 
 // List is this node's membership, and its view of everyone's.
@@ -149,7 +151,7 @@ func open(cfg *Config) (*List, error) {
 	id := identity.get().ID
 	l := &List{view: newView(id), cfg: *cfg, identity: identity, run: uint64(peer.NewID())}
 	l.self.Node = Node{
-		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform, Level: format.Current,
+		ID: id, Name: cfg.Name, Machine: cfg.Machine, Zone: cfg.Zone, Platform: cfg.Platform, Level: cmp.Or(cfg.Level, format.Current),
 		PeerAddr: cfg.Advertise, HTTPAddr: cfg.HTTPAddr, APIAddr: cfg.APIAddr, Addresses: publishedAddresses(),
 	}
 	l.Peers, err = peer.New(peer.Options{

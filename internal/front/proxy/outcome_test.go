@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -264,13 +263,11 @@ func TestRequestsThatWaitForAConnectionAreBoundedAndThoseInTheAppAreNot(t *testi
 				}
 			})
 		}
-		synctest.Wait()
-		require.EqualValues(t, waiting, r.passes.Load())
+		require.Eventually(t, func() bool { return r.passes.Load() == waiting }, 10*time.Second, time.Millisecond)
 		resp, _ := r.post("/", "")
 		close(connect)
 		requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
-		synctest.Wait()
-		require.EqualValues(t, waiting, r.reached.Load())
+		require.Eventually(t, func() bool { return r.reached.Load() == waiting }, 10*time.Second, time.Millisecond)
 		resp, _ = r.post("/", "")
 		requireOutcome(t, resp, http.StatusOK, "")
 	})

@@ -31,8 +31,14 @@ func (*loopback) listen(t testing.TB) net.Listener {
 // rigTest gets a function that starts its rig.
 type rigTest = func(t *testing.T, start func(http.HandlerFunc) *rig)
 
+// alsoInRealTime is set by the tag long.
+var alsoInRealTime bool
+
 // inFakeTime is for a test whose outcome turns on the proxy's deadlines, which a busy machine would miss.
 func inFakeTime(t *testing.T, way string, test rigTest) {
+	if alsoInRealTime {
+		t.Run("real time", func(t *testing.T) { test(t, starter(t, way, new(loopback))) })
+	}
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for all timers to end
 		test(t, starter(t, way, new(pipes)))

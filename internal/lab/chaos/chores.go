@@ -72,7 +72,7 @@ func eachRow(dump io.Reader, do func(table string, first, second int64)) error {
 
 // takeBackups records the rows and files of each backup that succeeds, whatever rewind it meets.
 func (r *rewinder) takeBackups(ctx context.Context, random *rand.Rand) {
-	repeat(ctx, random, r.opts.RewindEvery/2, func(ctx context.Context) {
+	repeat(ctx, random, r.opts.RewindEvery/8, func(ctx context.Context) {
 		step := history.Step{Backup: true, Seen: &history.Seen{}}
 		r.step(ctx, &step, func(ctx context.Context) error {
 			var dump, files bytes.Buffer

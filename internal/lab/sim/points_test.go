@@ -205,3 +205,41 @@ func TestAPointExpiresOnlyByTheClocksOfAMajority(t *testing.T) {
 		require.Empty(t, out.failures, name)
 	}
 }
+
+func TestAHomeWhoseClockIsBehindDatesItsPointsByTheOthers(t *testing.T) {
+	t.Parallel()
+	const behind = 30 * 24 * time.Hour
+	out := scenario{run: func(t *testing.T, w *sim.World) int {
+		l := newLifeCycleRun(t, w, 3)
+		defer l.stop()
+		home := l.Node(1).Process()
+		for _, node := range []peer.ID{2, 3} {
+			peer.Handle(managerOf(l.Node(node).Process()).Peers, "stack.clock", func(context.Context, peer.ID, struct{}) (int64, error) {
+				return time.Now().Add(behind).UnixMilli(), nil
+			})
+		}
+		deployKeeping := func(period time.Duration) ledger.History {
+			_, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(app.Release) (app.Release, error) {
+				return app.Release{Idle: time.Second, History: period}, nil
+			}, verb.DeployOptions{NoStart: true})
+			if err != nil {
+				l.Failf("deploy: %v", err)
+			}
+			l.Sleep(2 * time.Minute)
+			state, _ := managerOf(home).Peek(stackID)
+			return state.History
+		}
+		for range 3 { // an expiry has it ask, and so leaves a point with the true time, as another home would
+			deployKeeping(time.Minute)
+		}
+		rightlyDated := deployKeeping(time.Hour).Newest()
+		for range 2 {
+			history := deployKeeping(time.Hour)
+			if _, err := history.Find(app.Moment{ID: rightlyDated.ID}); err != nil || time.Until(history.Newest().Time()) < behind-3*time.Minute {
+				l.Failf("after %v the points are %v", rightlyDated, history.Points)
+			}
+		}
+		return 0
+	}}.once(t, 1)
+	require.Empty(t, out.failures)
+}

@@ -33,6 +33,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 	"tidewell/internal/store/mask"
 	"tidewell/internal/store/statefile"
@@ -230,7 +231,7 @@ func (s *Store) openArchive(digest string) (*os.File, error) {
 }
 
 // Grace is how long a release's files wait for its record.
-const Grace = time.Hour
+var Grace = failpoint.AtMost("GRACE", time.Hour)
 
 type hold struct{ digest string }
 

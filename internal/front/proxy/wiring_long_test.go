@@ -1,0 +1,5 @@
+//go:build long
+
+package proxy_test
+
+func init() { alsoInRealTime = true }
