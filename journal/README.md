@@ -88,6 +88,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
+| Tests and measurements | [checker-kinds](design/checker-kinds.md) | Testers found losses and wrong answers that the checker could not have seen, because its load never did what they did. |
 | Tests and measurements | [checker](design/checker.md) | Clients' histories are judged against each promise. Stands: yes. |
 | Tests and measurements | [exact-replay](design/exact-replay.md) | Why the simulation overlays Go's runtime instead of passing a scheduler around, and how its time under the race detector was cut. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
