@@ -18,7 +18,7 @@ import (
 
 const (
 	restoresAtOnce = 8
-	// roomPause lets nodes clear away the restores that had no room, and report their disks.
+	// roomPause lets nodes clear away the restores that had no room, cut the others' logs, and report their disks.
 	roomPause = 10 * time.Second
 )
 
@@ -80,11 +80,19 @@ func (v *restoreClusterVerb) restoreAll(ctx context.Context, api *client.Client,
 		restores.Go(func() error { failures[i] = v.restore(ctx, api, source, archived); return nil })
 	}
 	_ = restores.Wait()
-	cleared := time.Now().Add(roomPause)
+	if len(apps) > 1 && slices.ContainsFunc(failures, lacksRoom) {
+		wait.For(ctx, roomPause)
+	}
+	var cleared time.Time
 	for i, err := range failures {
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusInsufficientStorage && len(apps) > 1 {
-			wait.For(ctx, time.Until(cleared))
-			err = v.restore(ctx, api, source, apps[i])
+		if lacksRoom(err) && len(apps) > 1 {
+			isEarly := time.Now().Before(cleared)
+			if err = v.restore(ctx, api, source, apps[i]); lacksRoom(err) && isEarly && wait.For(ctx, roomPause) {
+				err = v.restore(ctx, api, source, apps[i])
+			}
+			if err == nil {
+				cleared = time.Now().Add(roomPause)
+			}
 		}
 		if err != nil {
 			failed++
@@ -92,6 +100,11 @@ func (v *restoreClusterVerb) restoreAll(ctx context.Context, api *client.Client,
 		}
 	}
 	return failed
+}
+
+func lacksRoom(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && refusal.Status == http.StatusInsufficientStorage
 }
 
 func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, source client.ArchiveSource, archived client.ArchivedApp) error {
