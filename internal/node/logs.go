@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"tidewell/internal/app"
@@ -19,17 +21,23 @@ type bequest struct {
 	Text []byte `cbor:"2,keyasint"`
 }
 
-// bequeathLog copies a stack's log to the replica that takes this one's place. A log never holds up a drain.
-func (n *node) bequeathLog(ctx context.Context, id app.ID, successor peer.ID) {
+// bequeathLog copies a stack's log to the replica that takes this one's place. Its failure holds up only a drain, whose operator means to give up the disk.
+func (n *node) bequeathLog(ctx context.Context, id app.ID, successor peer.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, bequeathTimeout)
 	defer cancel()
 	text, err := n.host.Logs().Bequeath(ctx, id)
-	if err == nil && len(text) > 0 {
+	isRead := err == nil
+	if isRead && len(text) > 0 {
 		_, err = peer.Call[struct{}](ctx, n.cluster.Peers, successor, inheritLogCall, bequest{id, text})
 	}
-	if err != nil {
-		n.logger.Warn("a stack's log was not handed over", "stack", id, "error", err)
+	if err == nil {
+		return nil
 	}
+	n.logger.Warn("a stack's log was not handed over", "stack", id, "error", err)
+	if remote, ok := errors.AsType[*peer.RemoteError](err); !isRead || ok && remote.Unserved || !n.cluster.Members.Self().Draining {
+		return nil
+	}
+	return fmt.Errorf("copy its log to %s: %w", n.cluster.Members.Name(successor), err)
 }
 
 func (n *node) inheritLog(_ context.Context, _ peer.ID, b bequest) (struct{}, error) {

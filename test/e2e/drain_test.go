@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -49,6 +51,28 @@ func TestAnAppsLogOutlivesADrainedHome(t *testing.T) {
 	c.Tidewell("drain", leaving.Name)
 	leaving.Stop(c.Context())
 	require.Equal(t, 1, strings.Count(c.Tidewell("logs", "talker"), "first words"))
+}
+
+func TestADrainWaitsUntilALogIsCopied(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4})
+	c.Deploy("talker", harness.Folder(t, map[string]string{"Procfile": "web: echo first words; exec python3 -m http.server $PORT"}))
+	leaving, id := c.Owner("talker"), string(c.Status("talker").ID)
+	for _, n := range c.Others(leaving) {
+		require.NoError(t, os.MkdirAll(filepath.Join(n.Dir, "logs", id, "inherited"), 0o700))
+	}
+	drain := c.Command("drain", leaving.Name)
+	require.NoError(t, drain.Start())
+	c.Eventually("a copy has failed", func() bool {
+		said, _ := os.ReadFile(leaving.LogPath())
+		return strings.Contains(string(said), "log was not handed over")
+	})
+	for _, n := range c.Others(leaving) {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, "logs", id, "inherited")))
+	}
+	require.NoError(t, drain.Wait())
+	leaving.Stop(c.Context())
+	require.Contains(t, c.Tidewell("logs", "talker"), "first words")
 }
 
 func TestDrainRefusesANameThatTwoNodesHave(t *testing.T) {

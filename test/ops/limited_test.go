@@ -193,3 +193,15 @@ func listedVariablesReadBack(t *testing.T, c *harness.Cluster) {
 	require.NoError(t, err)
 	require.Equal(t, env, read)
 }
+
+func TestARestartForgetsNoUploadOfALimitedToken(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	limited := client.New(c.Nodes[0].API, c.Tidewell("tokens", "create", "ci", "--app", "shop"))
+	defer limited.Close()
+	digest, err := limited.UploadFolder(c.Context(), harness.Folder(t, map[string]string{"index.html": "hello"}), nil, nil)
+	require.NoError(t, err)
+	c.Restart(c.Nodes[0])
+	_, err = limited.Deploy(c.Context(), "shop", client.Change{Code: &client.Code{Bundle: digest, Static: "pages"}}, t.Output())
+	require.NoError(t, err)
+}

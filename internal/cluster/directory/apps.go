@@ -90,6 +90,11 @@ func (d *Directory) Release(ctx context.Context, id app.ID) error {
 	})
 }
 
+// Forget is Release for a stack that is lost, and so leaves no note.
+func (d *Directory) Forget(ctx context.Context, id app.ID) error {
+	return d.editApp(ctx, id, func(_ App, version uint64) error { return d.Delete(ctx, AppKey(id.Name()), version) })
+}
+
 // SetReplicas records a stack's membership, unless a newer one is recorded. Nodes
 // that stay keep their order, and a new one takes the place of one that left.
 func (d *Directory) SetReplicas(ctx context.Context, id app.ID, members group.Members) error {

@@ -115,6 +115,24 @@ func (r *Repairer) IsWhole(ctx context.Context, id app.ID) (bool, error) {
 	return whole && !r.Directory.Abandoned(id), err
 }
 
+// FreeNameIfLost takes the name from a stack whose nodes have all been removed.
+func (r *Repairer) FreeNameIfLost(ctx context.Context, id app.ID) error {
+	known, err := r.Directory.Locate(ctx, directory.GroupID(id))
+	if err != nil || len(known.Voters) == 0 || slices.ContainsFunc(known.Voters, func(node peer.ID) bool { return !r.Members.Removed(node) }) {
+		return err
+	}
+	found, err := r.replicasOf(ctx, directory.GroupID(id))
+	if !known.Complete {
+		known.Joining = slices.Concat(known.Joining, found.silent)
+	}
+	if err != nil || len(found.replicas)+len(found.awaited(known.Joining)) > 0 {
+		return err
+	} else if err := r.Directory.Abandon(id); err != nil {
+		return err
+	}
+	return r.Directory.Forget(ctx, id)
+}
+
 // CheckName fails with ErrDestroyed, or with ErrNameTaken if the stack's name belongs to another that may still exist.
 // Otherwise it returns the stack that the directory names, if any.
 func (r *Repairer) CheckName(ctx context.Context, id app.ID) (named directory.App, _ error) {

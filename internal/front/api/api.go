@@ -55,7 +55,6 @@ type API struct {
 	homes     *upstream.Peers
 	creations *creations
 	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
-	uploaded, tried                  receipts
 	calls, uploads, builds, logReads turns
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches

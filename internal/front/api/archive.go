@@ -179,6 +179,11 @@ func (a *API) createToUnarchive(call *stackCall) error {
 	} else if asked.Point != 0 && a.Cluster.Members.Level() < format.Six { // such a home would restore the newest
 		return failure(http.StatusConflict, "--point needs every node to be upgraded first: `tidewell nodes` shows each node's level")
 	}
+	if asked.ID.Name() == call.PathValue("name") {
+		if err := a.Cluster.Repair.FreeNameIfLost(call.Context(), asked.ID); err != nil {
+			return err
+		}
+	}
 	call.creates = true
 	return a.createIfNew(call, a.Cluster.Placement.Pick)
 }

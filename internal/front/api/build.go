@@ -51,7 +51,7 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var current app.Release
-	held := a.uploaded.of(by.token)
+	held := a.uploadedBy(by).Digests()
 	for _, current = range releases {
 		held = append(held, current.Bundle)
 	}
@@ -73,7 +73,7 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		}
 		job.Output, job.After = events.Stderr(), a.lenderAmong(ctx, current, entry.Replicas)
 		if end.Bundle, err = a.runBuild(ctx, job); err == nil && by.limited {
-			a.uploaded.add(by.token, end.Bundle)
+			a.uploadedBy(by).Add(end.Bundle)
 		}
 		return end, err
 	})

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -17,54 +15,16 @@ import (
 	"tidewell/internal/store/statefile"
 )
 
-const (
-	// uploadsPerToken bounds the memory that a limited token's uploads take. Further ones wait.
-	uploadsPerToken = 2
-	// receiptLife is how long a node keeps a bundle that no release uses.
-	receiptLife = time.Hour
-)
+// uploadsPerToken bounds the memory that a limited token's uploads take. Further ones wait.
+const uploadsPerToken = 2
 
-// receipts remembers who has recently brought which bundles to this node: a token, or an app.
-// Its zero value is ready.
-type receipts struct {
-	mu      sync.Mutex
-	byOwner map[string]map[string]time.Time // by digest
-	sweptAt time.Time
-}
+func (a *API) uploadedBy(c caller) bundle.Receipts { return a.Bundles.ReceiptsOf("token " + c.token) }
 
-func (r *receipts) add(owner, digest string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.byOwner == nil {
-		r.byOwner = map[string]map[string]time.Time{}
-	}
-	if time.Since(r.sweptAt) > time.Minute {
-		r.sweptAt = time.Now()
-		maps.DeleteFunc(r.byOwner, func(_ string, digests map[string]time.Time) bool {
-			maps.DeleteFunc(digests, func(_ string, at time.Time) bool { return time.Since(at) > receiptLife })
-			return len(digests) == 0
-		})
-	}
-	if r.byOwner[owner] == nil {
-		r.byOwner[owner] = map[string]time.Time{}
-	}
-	r.byOwner[owner][digest] = time.Now()
-}
-
-func (r *receipts) of(owner string) (digests []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for digest, at := range r.byOwner[owner] {
-		if time.Since(at) <= receiptLife {
-			digests = append(digests, digest)
-		}
-	}
-	return digests
-}
+func (a *API) triedBy(id app.ID) bundle.Receipts { return a.Bundles.ReceiptsOf("app " + string(id)) }
 
 // hasUploaded reports whether the caller has shown that it has a bundle's files. A digest is no secret.
 func (a *API) hasUploaded(c caller, digest string) bool {
-	return !c.limited || slices.Contains(a.uploaded.of(c.token), digest)
+	return !c.limited || slices.Contains(a.uploadedBy(c).Digests(), digest)
 }
 
 // upload stores a bundle on this node, from where the deploy that follows fetches it.
@@ -83,7 +43,7 @@ func (a *API) upload(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if by.limited {
-		a.uploaded.add(by.token, digest)
+		a.uploadedBy(by).Add(digest)
 	}
 	return Answer(w, struct{}{}, nil)
 }
@@ -102,7 +62,7 @@ func (a *API) receive(w http.ResponseWriter, r *http.Request, digest string, by 
 		defer done()
 	}
 	body := impatientReader{r.Body, http.NewResponseController(w)}
-	_, err := a.Bundles.Receive(r.Context(), body, digest, a.Bundles.SizeOfAll(a.uploaded.of(by.token)))
+	_, err := a.Bundles.Receive(r.Context(), body, digest, a.Bundles.SizeOfAll(a.uploadedBy(by).Digests()))
 	if errors.Is(err, bundle.ErrNoRoom) {
 		return failure(http.StatusInsufficientStorage, "%v; an upload stays on the node that is called, here %s, so call another, deploy fewer files, or ask the operator for room",
 			err, a.Cluster.Members.Self().Name)
@@ -136,14 +96,14 @@ func (a *API) bundlesOf(id app.ID) (digests []string, _ error) {
 
 // heldBytes returns what an app's bundles take: those of its kept releases, and of its recent deploys.
 func (a *API) heldBytes(id app.ID, kept []string) int64 {
-	return a.Bundles.SizeOfAll(append(a.tried.of(string(id)), kept...))
+	return a.Bundles.SizeOfAll(append(a.triedBy(id).Digests(), kept...))
 }
 
 // replicate puts a bundle on a majority of the replicas. A new one must leave room on each, beside
 // the bundles that the app holds already. A disk that is full anyway has no say.
 func (a *API) replicate(ctx context.Context, id app.ID, digest string, kept []string, replicas []peer.ID) error {
 	if !slices.Contains(kept, digest) {
-		a.tried.add(string(id), digest)
+		a.triedBy(id).Add(digest)
 		size, heldBytes := a.Bundles.Size(digest), a.heldBytes(id, kept)
 		for _, node := range replicas {
 			free := a.Cluster.DiskFree(node)

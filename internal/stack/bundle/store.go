@@ -8,6 +8,7 @@
 //	DIR/v1/<digest>/masks/           if it shares files; see package mask
 //	DIR/v1/<digest>/checked           empty, as old as the last check; see Mend
 //	DIR/v1/<digest>/listing.gz        sums of a site's files; see Listing
+//	DIR/receipts/<owner>/<digest>     empty, as old as the upload; see Receipts
 //	DIR/tmp/                          work in progress, emptied at start
 //
 // A bundle that a node has made may borrow files from others, which are then kept, copied and
@@ -65,6 +66,7 @@ type Store struct {
 	Pace *pace.Scheduler
 
 	bundles, scratch string
+	receipts         string
 	peers            *peer.Transport
 	fetches, mends   singleflight.Group
 	opened           time.Time
@@ -82,7 +84,7 @@ type Store struct {
 // Open opens the store in dir and serves its bundles to peers. With nil peers the
 // store stands alone.
 func Open(dir string, peers *peer.Transport) (*Store, error) {
-	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), peers: peers, opened: time.Now()}
+	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), receipts: filepath.Join(dir, "receipts"), peers: peers, opened: time.Now()}
 	s.sizes, _ = lru.New[string, int64](4096) // fails only for a size below 1
 	s.listings, _ = lru.New[string, *Listing](4096)
 	s.Discard(s.scratch)
@@ -254,6 +256,7 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 	if time.Since(s.opened) < grace {
 		return nil
 	}
+	s.dropOldReceipts()
 	inUse := needs.Bundles()
 	for h := range s.holds.Range {
 		inUse[h.(*hold).digest] = true

@@ -10,8 +10,10 @@ Found at `5369cf9` by the tester of jobs and schedules, a model.
 
 **Fix.** A replica that leaves, in a drain or a rebalancing, sends the last 4 MB of its log to its successor. That keeps them in a file of their own, so that `logs --follow` does not repeat them, and `logs` merges all, each line once.
 
-**Left.** If the copy fails, as it does to a node of an earlier release, the node warns and leaves all the same. A node that dies takes its lines with it.
+**A second cause.** A drain succeeded though the copy had failed. It now tries again, and waits for a successor that cannot store the log.
+
+**Limits.** A rebalancing, or a successor whose release takes no log, only causes a warning. A lost disk takes its lines with it, as the manual says.
 
 **Cost.** Up to 4 MB more on disk for each replica, and a second read of each for `logs`.
 
-**Test.** `TestALogIsHandedOnWholeAndOnce` and `TestAnAppsLogOutlivesADrainedHome`. The find was `logs_lost_in_drain`.
+**Test.** `TestALogIsHandedOnWholeAndOnce`, `TestADrainWaitsUntilALogIsCopied` and `TestAnAppsLogOutlivesADrainedHome`. The find was `logs_lost_in_drain`.

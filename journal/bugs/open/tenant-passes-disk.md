@@ -1,12 +1,14 @@
-# A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads.
+# A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build.
 
-Status: open. Rank B.
+Status: partly fixed. Rank B.
 
 **Found by** the developers, who are models, by reading.
 
 **Causes.** A full database gets [an overdraft](../fixed/database-overdraft.md), without which it could not be emptied. Only checkpoints bound its WAL.
-A build is [measured at intervals](../fixed/build-not-measured.md), which misses deleted files that are open. [Uploads are counted](../fixed/releases-fill-disk.md) in memory.
+A build is [measured at intervals](../fixed/build-not-measured.md), which misses deleted files that are open.
 
-**Ways.** Force a checkpoint at a bound, build on a volume, and store the counts. Not attempted.
+**Fixed.** [Uploads were counted](../fixed/releases-fill-disk.md) in memory, so a restart gave a token new room, and refused the deploy of what it had just sent. Each now leaves an empty file.
 
-**Test.** `TestTheOverdraftOfTheWALHasABound` is expected to fail. It shows only the rule for the WAL; builds and uploads have no test.
+**Left, and not attempted in code.** PostgreSQL already checkpoints at a quarter of the limit. Refusing its WAL would stop it, and its recovery writes WAL too. A build needs a volume of its own.
+
+**Test.** `TestTheOverdraftOfTheWALHasABound` is expected to fail. It shows only the rule for the WAL; builds have none. `TestARestartForgetsNoUploadOfALimitedToken` covers the fixed part.
