@@ -192,7 +192,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [restore-leaves-durable-cache](bugs/open/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still has values from the replaced database. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
-| [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. A restart forgets a token's recent uploads. | open |
+| [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time or 2 s, or is in a large worker that starts later. | open |
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
@@ -607,6 +607,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-not-taken-back](bugs/fixed/wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same. | fixed |
 | [absent-founders-await-each-other](bugs/fixed/absent-founders-await-each-other.md) | C | Two voters without a log waited for each other. | fixed |
 | [absent-token-revoked-for-good](bugs/fixed/absent-token-revoked-for-good.md) | C | Revoking a token that did not exist kept every later token of that name out of restores. | fixed |
+| [app-with-no-copy-is-not-restored](bugs/fixed/app-with-no-copy-is-not-restored.md) | C | `restore-cluster` failed for an app whose nodes had all been removed. | fixed |
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
