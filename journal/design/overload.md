@@ -19,6 +19,7 @@ Polls that end at random always have a fast answer among them, and a slow app's 
 That proved needed on a real Node app too: over HTTP/2, requests on kept connections passed the listen queue, and only the second watcher saw it.
 
 **The limit** moves by 1.4 after each trial: down if the answers' time followed the last move and is over 200 ms, and else up. It needs no base time, so a limit that was set in error grows out of the way.
+It climbs faster [beside a slow route](../bugs/open/limit-starves-uneven-app.md), and [stops falling](../bugs/open/slow-app-is-swamped.md) once the queue is empty.
 
 **A burst is no overload.** Held requests are refused only if, 2.5 s on, more still come than are answered. Otherwise they go to the app, as they always did.
 

@@ -40,18 +40,23 @@ func TestASlowAppIsStillSwamped(t *testing.T) {
 	require.Greater(t, kept, 0.8, "at twice its rate")
 
 	kept, _ = app.overloaded(0, 100, 10)
+	require.Greater(t, kept, 0.8, "if the queue shows with the fourth wave of answers")
+
+	kept, _ = app.overloaded(1, 100, 10)
 	t.Logf("it kept %.2f of its rate", kept)
 	known.Bug(t, "slow-app-is-swamped", func(t known.T) { assert.Greater(t, kept, 0.8) })
 }
 
-// One seed of the first 600 shows it, so after a change to the limit, try them all before closing the entry.
+// One seed of the first 1,200 shows it, so after a change to the limit, try them all before closing the entry.
 func TestALimitStillWandersBesideASlowRoute(t *testing.T) {
-	const seed, normal = 154, 400 * ms
+	const seed, normal = 282, 400 * ms
 	app := model{workers: 2, work: random(20 * ms), patience: 10 * time.Second}
 	_, slowest := app.overloaded(seed, 100, 2)
 	require.Less(t, slowest, normal, "with no slow route")
 
 	app.bypass = 300 * ms
+	_, slowest = app.overloaded(154, 100, 2)
+	require.Less(t, slowest, normal)
 	_, slowest = app.overloaded(seed, 100, 2)
 	known.Bug(t, "limit-wanders-beside-slow-route", func(t known.T) { assert.Less(t, slowest, normal) })
 }

@@ -15,6 +15,8 @@ const (
 	leastLimit              = 4
 	// vainAnswers that a doubtful limit has not made faster lift it.
 	vainAnswers = 4
+	// No step of the limit makes answers leapFactor times slower. Times within sameTime of each other count as equal.
+	leapFactor, sameTime = 4, 0.02
 )
 
 // limit finds how many requests to let in, by trial. If the time of an answer follows the
@@ -38,10 +40,11 @@ type limit struct {
 	timed, lost  int
 	sum, squares float64 // of seconds
 
-	calm     time.Duration // of an answer that has not queued
-	doubts   bool
-	lastSize float64
-	lastTook time.Duration
+	calm               time.Duration // of an answer that has not queued
+	doubts             bool
+	wasFull            bool // the app has shown a queue near its best rate
+	lastSize, lastRate float64
+	lastTook           time.Duration
 }
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
@@ -86,7 +89,7 @@ func (m *limit) answered(now time.Time, took time.Duration, heldAt time.Time) {
 	}
 	if heldAt.After(m.began) && m.sum > 0 {
 		mean := time.Duration(m.squares / m.sum * float64(time.Second)) // by time, so that quick routes hardly count
-		m.perSecond = float64(m.answers) / lasted.Seconds()
+		m.lastRate, m.perSecond = m.perSecond, float64(m.answers)/lasted.Seconds()
 		m.meanRate += (m.perSecond - m.meanRate) / 4
 		m.bestRate = max(m.bestRate, m.meanRate)
 		m.size, m.lastSize, m.lastTook = m.next(mean), m.size, mean
@@ -128,6 +131,17 @@ func (m *limit) next(took time.Duration) float64 {
 		follows = moved != 0 && math.Log(float64(took)/float64(m.lastTook))/moved > 0.5+noise/math.Abs(moved)
 		isSlow = took.Seconds()*(1-2*noise) > (m.calm + allowedWait).Seconds()
 	}
+	if follows && m.size < m.lastSize && math.Abs(took.Seconds()/m.calm.Seconds()-1) < sameTime {
+		follows = false // that step has emptied the queue
+	}
+	m.wasFull = m.wasFull || follows && m.lastSize > 0 && m.size > m.lastSize && m.perSecond > 0.8*m.bestRate
+	if m.isTakenBySlowRoute(took) {
+		m.calm, m.doubts = took, false
+		return m.size * limitStep * limitStep
+	}
+	if m.wasFull && took > m.calm*5/4 && math.Abs(m.perSecond/m.bestRate-1) < 0.2 {
+		follows = true // slower answers at the same rate are a queue, whatever one trial says
+	}
 	// One trial may err, so it takes two to show that the app has turned slow.
 	if m.doubts = !follows && !m.doubts && isSlow; !follows && !m.doubts || took < m.calm {
 		m.calm = took
@@ -135,10 +149,21 @@ func (m *limit) next(took time.Duration) float64 {
 	if took > allowedWait && follows || m.doubts {
 		return max(m.size/limitStep, leastLimit)
 	}
-	if noise > 0 && m.perSecond*limitStep*limitStep < m.bestRate { // far too few are let in
+	if noise > 0 && m.perSecond*limitStep*limitStep < m.bestRate || !follows && m.climbsSlowly(took) { // far too few are let in
 		return m.size * limitStep * limitStep
 	}
 	return m.size * limitStep
+}
+
+// isTakenBySlowRoute reports whether some answers have leapt while others stay quick, and the app has time to spare.
+func (m *limit) isTakenBySlowRoute(took time.Duration) bool {
+	isUneven := m.squares*float64(m.timed) > 1.5*m.sum*m.sum
+	return !m.wasFull && m.lastSize > 0 && took > leapFactor*m.lastTook && isUneven && m.perSecond*limitStep < m.bestRate
+}
+
+// climbsSlowly reports whether each trial takes seconds, and the rate still grows with the limit.
+func (m *limit) climbsSlowly(took time.Duration) bool {
+	return !m.wasFull && m.lastSize > 0 && took > tolerableWait && m.perSecond/m.size > 0.8*m.lastRate/m.lastSize
 }
 
 // isSilent reports whether those inside should long have been answered, had they been in a queue.

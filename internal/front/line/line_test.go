@@ -144,6 +144,27 @@ func TestALimitDoesNotStarveAnApp(t *testing.T) {
 	}
 }
 
+func TestALimitSoonSuitsSlowAnswers(t *testing.T) {
+	const seeds = 10
+	for name, c := range map[string]struct {
+		model
+		times, least float64
+	}{
+		"workers that answer in waves": {model{50, fixed(500 * ms), 10 * time.Second, 0}, 5, 0.9},
+		"beside a route of seconds":    {model{2, random(20 * ms), 10 * time.Second, 2 * time.Second}, 2, 0.8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var mean float64
+			for seed := range uint64(seeds) {
+				kept, _ := c.overloaded(seed, 100, c.times)
+				mean += kept / seeds
+			}
+			assert.Greater(t, mean, c.least)
+		})
+	}
+}
+
 func TestLongPollsAfterABurstAreNotRefused(t *testing.T) {
 	for _, pause := range []time.Duration{0, 3 * time.Second, 8 * time.Second} {
 		for seed := range uint64(5) {

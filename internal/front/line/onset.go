@@ -38,6 +38,7 @@ type onset struct {
 type run struct {
 	began          time.Time
 	rises, answers int
+	all            int           // its answers, with those that came between its steps
 	spread         float64       // the widest
 	calm, wait     time.Duration // the fastest answer, and the least time that all inside would have taken
 	// gentleRate is its answers a second, if it looks like a queue but grows gently.
@@ -51,7 +52,7 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 
 		*o = onset{began: now, inside: inside}
 		return 0
 	}
-	if inside <= o.inside { // the step begins when the growth does
+	if o.run.all++; inside <= o.inside { // the step begins when the growth does
 		o.began, o.answers = now, 0
 		return 0
 	}
@@ -67,12 +68,15 @@ func (o *onset) answered(now time.Time, took time.Duration, inside int) float64 
 	case o.last > 0 && float64(o.fastest) >= riseFactor*float64(o.last):
 		o.run.rises++
 	case o.last == 0 || float64(o.fastest)*riseFactor < float64(o.last) || o.run.rises == 0: // workers that answer in waves make some steps level
-		o.run = run{began: o.began, calm: o.fastest, wait: math.MaxInt64}
+		o.run = run{began: o.began, all: o.answers, calm: o.fastest, wait: math.MaxInt64}
 	}
 	// Those who queue wait about equally long.
 	spread := o.sum.Seconds() / float64(o.answers) / o.fastest.Seconds()
 	o.run.answers, o.run.spread = o.run.answers+o.answers, max(o.run.spread, spread)
 	o.began, o.inside, o.answers, o.last = now, inside, 0, o.fastest
+	if o.run.calm >= quickAnswers[1] { // slow workers answer in waves, during which nothing grows
+		o.run.answers = o.run.all
+	}
 	perSecond := float64(o.run.answers) / now.Sub(o.run.began).Seconds()
 	wait := time.Duration(float64(inside) / perSecond * float64(time.Second))
 	o.run.wait = min(o.run.wait, wait)

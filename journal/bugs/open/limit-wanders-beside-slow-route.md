@@ -8,6 +8,8 @@ Status: open. Rank C.
 In 2 of 600 runs, a request that came over two seconds after the overload took 492 or 708 ms, where 400 ms counts as normal. None was refused then.
 The runs were the test's "beside slow routes" cases with 2 to 101 as the second word of the `ties` seed in `newWorld`; 56 and 65 show it.
 
-**Cause.** Not confirmed. Both routes share one limit, which wanders. See [overload](../../design/overload.md).
+**Cause.** A trial that by chance does not follow the limit makes its time the new calm one, queue and all, and the limit climbs from there. See [overload](../../design/overload.md).
 
-**Test.** `TestALimitStillWandersBesideASlowRoute` in `internal/front/line`, with the tag `long`, passes only while the bug shows. It replays the one seed of 600 that did, at 525 ms. Without the slow route none of them did.
+**Tried.** Answers that are a quarter slower at the same rate now count as a queue, whatever the trial says. That took it from 5 seeds of 1,200, after [other changes](slow-app-is-swamped.md) to the limit, to one.
+
+**Test.** `TestALimitStillWandersBesideASlowRoute` replays that seed, at 658 ms, and is expected to fail. The seed that showed it before must now pass.
