@@ -94,3 +94,14 @@ func TestAColumnThatNeedsALaterTablesRowIsBackedUp(t *testing.T) {
 	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
 	known.Bug(t, "own-srid-fails-backups", func(t known.T) { assert.NoError(t, err) })
 }
+
+func TestASkippedExtensionsTableBarsARestoreOnlyIfItHasRows(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	load := func(rows string) error {
+		dump := "CREATE EXTENSION absent;\nCOPY public.layers (id) FROM stdin;\n" + rows + "\\.\n--\n-- PostgreSQL database dump complete\n--\n"
+		return s.LoadBackup(s.context(), backupOf(strings.NewReader(dump), 0, io.Discard))
+	}
+	require.ErrorContains(t, load("1\n"), "layers")
+	require.NoError(t, load(""))
+}

@@ -153,7 +153,11 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
-	_, err = l.conn.CopyFrom(ctx, script.rows(), statement)
+	if rows := script.rows(); rows.areNone() { // the table may be a skipped extension's
+		_, err = io.Copy(io.Discard, rows)
+	} else {
+		_, err = l.conn.CopyFrom(ctx, rows, statement)
+	}
 	return explain(err)
 }
 

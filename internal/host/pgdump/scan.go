@@ -185,6 +185,13 @@ func (s *scanner) rows() *copyRows {
 	return &copyRows{scanner: s}
 }
 
+const endOfRows = "\\.\n"
+
+func (r *copyRows) areNone() bool {
+	next, _ := r.text.Peek(len(endOfRows)) // Read meets the same end
+	return string(next) == endOfRows
+}
+
 func (r *copyRows) Read(p []byte) (n int, _ error) {
 	for n < len(p) && !r.closed {
 		if len(r.rest) == 0 {
@@ -196,7 +203,7 @@ func (r *copyRows) Read(p []byte) (n int, _ error) {
 				r.err = cmp.Or(r.err, err)
 				return 0, r.err
 			}
-			if r.closed = !r.midLine && string(line) == "\\.\n"; !r.closed {
+			if r.closed = !r.midLine && string(line) == endOfRows; !r.closed {
 				r.rest = line
 			}
 			if r.midLine = err != nil; !r.midLine {
