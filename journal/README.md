@@ -731,6 +731,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
 | [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
+| [unused-extension-bars-import](bugs/fixed/unused-extension-bars-import.md) | C | The empty table of a skipped extension failed an import. | fixed |
 | [unwritable-node-stays-up](bugs/fixed/unwritable-node-stays-up.md) | C | A node whose disk refused writes stayed up, so its stacks stayed on two copies. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
