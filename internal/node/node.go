@@ -125,9 +125,13 @@ func Run(ctx context.Context, config Config) error {
 	failure := context.Cause(n.cluster.Context())
 	grace, cancel := context.WithTimeout(n.cluster.Context(), config.ShutdownGrace)
 	defer cancel()
-	var vouching sync.WaitGroup
-	defer vouching.Wait()
-	vouching.Go(func() { n.cluster.FinishVouching(grace) })
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { n.cluster.FinishVouching(grace) })
+	if n.archiver != nil {
+		beside.Go(func() { n.archiver.SaveRosterNow(grace) })
+		defer n.archiver.FinishUploads(grace)
+	}
 	n.stacks.Close(grace)
 	doors.drain(grace, n.cluster.Peers)
 	n.stacks.AwaitStoppingHomes(grace)

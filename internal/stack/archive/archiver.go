@@ -52,6 +52,7 @@ type Archiver struct {
 	storedFiles *expirable.LRU[string, []string] // the lenders of each bundle that was read back
 	savedRoster Roster                           // in case the store loses it
 	queued      chan struct{}
+	rosterAsked chan chan struct{} // each is closed after a try
 	keyFits     atomic.Bool
 	wasLost     sync.Map // by peer.ID, as isFirstUp first found it
 
@@ -75,7 +76,7 @@ type progress struct {
 func New(opts Options) *Archiver {
 	return &Archiver{
 		Options: opts, stacks: map[app.ID]*progress{}, queued: make(chan struct{}, uploadsAtOnce),
-		storedFiles: expirable.NewLRU[string, []string](1<<16, nil, oldChainsStay),
+		storedFiles: expirable.NewLRU[string, []string](1<<16, nil, oldChainsStay), rosterAsked: make(chan chan struct{}),
 	}
 }
 

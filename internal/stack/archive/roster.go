@@ -228,7 +228,14 @@ func (a *Archiver) keepers() (nodes []peer.ID) {
 
 // keepRoster is the work of one node.
 func (a *Archiver) keepRoster(ctx context.Context) {
-	for pause := time.Duration(0); wait.For(ctx, pause); {
+	for pause := time.Duration(0); ; {
+		tried := make(chan struct{})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		case tried = <-a.rosterAsked:
+		}
 		var saved Roster
 		var err error
 		began := time.Now()
@@ -243,6 +250,7 @@ func (a *Archiver) keepRoster(ctx context.Context) {
 			a.Logger.Warn("names, domains and tokens were not archived; it will be tried again", "error", err)
 		}
 		a.mu.Unlock()
+		close(tried)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/bucket"
 	"tidewell/internal/store/room"
@@ -74,6 +75,7 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	if err != nil || !isNew {
 		return last, err
 	}
+	failpoint.Hit("archive.uploading")
 	name := a.lineage.pathOf(id, next.place)
 	err = a.lineage.Bucket.Write(ctx, name+dataSuffix, func(w io.Writer) error {
 		bytes, err := a.writeChanges(a.paced(ctx, sparingDisk(w, a.freeBytes)), id, from, next.point())
@@ -116,7 +118,7 @@ func (a *Archiver) saveLink(ctx context.Context, id app.ID, next link) error {
 
 // continuedBy returns next.Continues. A higher number proves no descent, since the log may have gone back and grown again.
 func continuedBy(next, last link, state ledger.State) []place {
-	descends := slices.Contains(state.History.Points, last.point()) || last.Nonce != 0 && last.Nonce == state.Nonce && last.point().ID < next.point().ID
+	descends := state.History.HasHad(last.point()) || last.Nonce != 0 && last.Nonce == state.Nonce && last.point().ID < next.point().ID
 	if next.place.From == 0 && descends {
 		return append(slices.Clip(last.Continues), last.place)
 	}

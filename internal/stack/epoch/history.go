@@ -127,6 +127,9 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 		excess = append(excess, ledger.Unneeded(state.History.Points, bases)...)
 	}
 	edit := ledger.Edit{Bytes: bytes}
+	if archived {
+		edit.Offered = state.History.NextOffered(bases)
+	}
 	if space.AutomaticBytes == 0 || short && !cause.IsRoutine() {
 		refusal = ErrNoHistoryRoom
 	} else if cause != "" {

@@ -53,6 +53,8 @@ type History struct {
 	Squeeze Squeeze `cbor:"4,keyasint,omitzero" level:"5"`
 	// WithCache has the IDs of the points that hold a durable cache too: the ways back from rewinds.
 	WithCache []uint64 `cbor:"30,keyasint,omitempty" level:"6"`
+	// Offered are the few points, kept or forgotten, at which the archive may stand. They hold no data.
+	Offered Points `cbor:"31,keyasint,omitzero" level:"6,optional"`
 }
 
 // Squeeze tells the owner when points last went for lack of room, and the latest label that has gone that way.
@@ -68,6 +70,8 @@ type Edit struct {
 	Forget  []uint64 `cbor:"2,keyasint,omitempty" level:"5"`
 	Bytes   int64    `cbor:"3,keyasint,omitempty" level:"5"`
 	Squeeze Squeeze  `cbor:"4,keyasint,omitzero" level:"5"`
+	// Offered, unless it is empty, replaces the History's.
+	Offered Points `cbor:"31,keyasint,omitzero" level:"6,optional"`
 }
 
 // Find returns the latest point that has the ID or the label, or that was made by the time.
@@ -176,6 +180,9 @@ func (s *State) editHistory(index uint64, edit Edit) {
 		if p.Cause == app.BeforeRewind && s.RewindKeepsCache() {
 			withCache, s.CacheWritten = append(withCache, index), index
 		}
+	}
+	if len(edit.Offered) > 0 {
+		s.History.Offered = edit.Offered
 	}
 	s.History.WithCache = withCache
 	s.History.Points, s.History.Bytes, s.History.Squeeze = points, edit.Bytes, cmp.Or(edit.Squeeze, s.History.Squeeze)
