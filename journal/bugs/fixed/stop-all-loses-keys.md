@@ -15,6 +15,9 @@ With signals 0.7 s apart, apps still booted after 7 of 13 stops. So a node whose
 A stack with two replicas is left out, or each restart in a cluster of two would pay that. Stops that are further apart still take the quorum away first, which is a fault like any other.
 Having the home put the stack to sleep then was weighed: it cuts streams that outlast a short outage, and the next request wakes the stack again.
 
+On three real nodes, stopped 0.7 to 4 s apart, an app that writes booted after 3 of 4 stops before, and after none of 4 now. An idle one booted after 4 of 41 now, and none of 3 before.
+In the two of those that were traced it had been saved, but at the next start a replica claimed it before its home, which alone had the image, was ready. Nothing waits for a node that is still starting.
+
 **What this could harm.** Two nodes might wait for each other, but each says no once its own stacks are done; three real nodes with an awake app each stopped in 2 to 3 s. A rolling restart might wait for a busy home, but only one that is stopping counts.
 An earlier release does not know the question, which counts as no.
 
