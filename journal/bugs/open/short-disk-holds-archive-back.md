@@ -13,6 +13,8 @@ Status: partly fixed. Rank A.
 **Left.** In the last 64 to 256 MiB, by the app's size, a shared block cannot be overwritten, so a point would make a database fail that otherwise runs. Points stop 32 MiB before that.
 A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
 
+**Tried, and taken back.** Below that floor a point was made at each sleep, and dropped before the next mount. The write was archived. But each wake then caused a whole upload, whose descent nothing proves: five empty commands left five more copies as "another history", which is never deleted. That needs a record of descent that outlasts the points.
+
 **Cost.** An app that overwrites more than that room in a minute is uploaded whole each time. One that overwrites the disk's whole spare room within the 2 s between two looks gets `ENOSPC` until the next.
 
 **Tests.** `TestWhatAShortDiskStillTakesIsArchived` in `test/faults`, whose assertion at 80 MiB is expected to fail, and `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
