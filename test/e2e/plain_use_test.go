@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -18,6 +20,11 @@ func TestSmallThingsThatUsersExpect(t *testing.T) {
 	c.Deploy("shop", folder, "-e", "A=1")
 	t.Run("PHP has its folder for sessions", func(t *testing.T) {
 		assert.NoError(t, c.Command("run", "shop", "--", "touch", "/var/lib/php/sessions/one").Run())
+		c := c.With(t)
+		c.Deploy("php", harness.Folder(t, map[string]string{"Procfile": "web: cd /var/lib/php/sessions && touch -d 2020-01-01 sess_old && exec /usr/bin/python3 -m http.server $PORT"}))
+		c.Sleep("php")
+		status := c.GetPatiently(c.Live(), "php", "/sess_old").Status
+		known.Bug(t, "php-sessions-pile-up", func(t known.T) { assert.Equal(t, http.StatusNotFound, status) })
 	})
 	t.Run("the backup of a full /data restores", func(t *testing.T) {
 		c, backup := c.With(t), harness.TempDir(t)+"/backup"

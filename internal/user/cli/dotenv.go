@@ -50,7 +50,7 @@ func readDotenv(ctx context.Context, folder, envFile string) (map[string]string,
 // yieldToProduction drops what .env sets where the app's tools would prefer .env.production or the like, since to them a real variable beats every file.
 func yieldToProduction(folder string, p project, found detect.App, current app.Release, change *client.Change) {
 	name := ".env." + cmp.Or(found.Mode, "production")
-	uploaded, _ := bundle.Without(os.DirFS(folder), p.config.Exclude) // the upload meets the same error
+	uploaded, _ := bundle.Without(bundle.DirFS(folder), p.config.Exclude) // the upload meets the same error
 	if _, err := fs.Stat(uploaded, name); err != nil || len(p.dotenv) == 0 {
 		return
 	}

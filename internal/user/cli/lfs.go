@@ -17,7 +17,7 @@ var lfsPointer = regexp.MustCompile(`^version https://git-lfs\.github\.com/spec/
 
 // checkNoPointers refuses a checkout in which Git LFS has not put the files' content.
 func checkNoPointers(folder string, exclude []string) error {
-	uploaded, err := bundle.Without(os.DirFS(folder), exclude)
+	uploaded, err := bundle.Without(bundle.DirFS(folder), exclude)
 	if err != nil {
 		return err
 	}

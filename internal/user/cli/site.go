@@ -18,7 +18,7 @@ import (
 
 // hideVariables keeps the files of variables out of a site, and names those that a visitor might look for. A build gets the ones that its tools read.
 func hideVariables(found *detect.App, folder, envFile string, exclude []string) {
-	uploaded, _ := bundle.Without(os.DirFS(folder), slices.Concat(found.Exclude, exclude)) // the upload meets the same error
+	uploaded, _ := bundle.Without(bundle.DirFS(folder), slices.Concat(found.Exclude, exclude)) // the upload meets the same error
 	forTools, _ := fs.Glob(uploaded, ".env.*")
 	if forTools = behindLinksIn(folder, forTools); len(found.Plan.Steps) == 0 {
 		forTools = nil

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"os"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -97,7 +96,7 @@ var languages = []language{ruby, python, golang, node}
 
 // Folder looks at dir.
 func Folder(dir string, given Given) (App, error) {
-	f := &folder{FS: os.DirFS(dir), dir: dir}
+	f := &folder{FS: bundle.DirFS(dir), dir: dir, exclude: given.Exclude}
 	found, err := f.detect(given)
 	if err = cmp.Or(f.err, err); err != nil {
 		return App{}, err
@@ -191,11 +190,7 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 		return App{}, nil
 	}
 	l, reason := present[0], ""
-	files, err := bundle.Without(f.FS, given.Exclude)
-	if err != nil {
-		return App{}, err
-	}
-	uploaded := &folder{FS: files, dir: f.dir}
+	uploaded := f.uploaded()
 	isSelfContained := l.bringsPackages(uploaded, given) || slices.ContainsFunc(pathsIn(programOf(given.Web)), uploaded.isCompiled)
 	switch {
 	case given.Runtime != "":
@@ -267,9 +262,12 @@ const installTitle, buildTitle = "Install", "Build"
 
 var asSecond = Given{Web: "none", isSecond: true}
 
+// isNeededByWorker leaves out a bare python or ruby, which may rely on the node's own packages.
 func (f *folder) isNeededByWorker(l language, given Given) bool {
 	return f.first(l.markers...) != "" && slices.ContainsFunc(given.Workers, func(line string) bool {
-		return l.starts.MatchString(path.Base(programOf(line))) && !l.bringsPackages(f, Given{Web: line, Variables: given.Variables})
+		program := path.Base(programOf(line))
+		isListed := l.name == node.name || program == "bundle" || !strings.HasPrefix(program, l.name) && strings.Contains(f.code(l.markers...), program)
+		return isListed && l.starts.MatchString(program) && !l.bringsPackages(f, Given{Web: line, Variables: given.Variables})
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tidewell/internal/stack/bundle"
 	"tidewell/internal/user/procfile"
 )
 
@@ -19,6 +20,13 @@ type folder struct {
 	fs.FS
 	dir string
 	err error
+
+	exclude []string
+}
+
+func (f *folder) uploaded() *folder {
+	files, _ := bundle.Without(f.FS, f.exclude) // the upload meets the same error
+	return &folder{FS: files, dir: f.dir}
 }
 
 func (f *folder) fail(name string, err error) {

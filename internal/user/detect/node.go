@@ -140,7 +140,7 @@ var envReaders = map[string]string{
 	"vite": "VITE_", "astro": "PUBLIC_", "@sveltejs/kit": "PUBLIC_", "@rsbuild/core": "PUBLIC_", "react-scripts": "REACT_APP_", "@vue/cli-service": "VUE_APP_", "next": "", "dotenv-flow": "",
 }
 
-var modeFlag = regexp.MustCompile(`(?:--mode|vite build -m)[ =]+["']?([\w.-]+)`)
+var modeFlag = regexp.MustCompile(`\b(?:vite|astro|rsbuild|vue-cli-service)\s(?:[^&|;]*\s)?(?:--mode|-m)[ =]+["']?([\w.-]+)`)
 
 // modeOf returns the mode that a command gives, itself or through the scripts that it names.
 func (p packageJSON) modeOf(command string) string {

@@ -29,7 +29,7 @@ func startPython(f *folder, found *App, given Given) {
 	manage := f.glob("manage.py", "[^.]*/manage.py")
 	isDjango := len(manage) > 0 && strings.Contains(f.code(manage[0]), "django")
 	if isDjango {
-		server = planDjango(f, found, manage[0])
+		server = planDjango(f, found, manage[0], given)
 	} else if given.Web == "" && given.Static == "" {
 		server = findPythonApp(f)
 	}
@@ -47,22 +47,19 @@ func startPython(f *folder, found *App, given Given) {
 	}
 }
 
-func planDjango(f *folder, found *App, manage string) (server pythonServer) {
-	dir := path.Dir(manage)
+func planDjango(f *folder, found *App, manage string, given Given) (server pythonServer) {
+	dir, run := path.Dir(manage), "python "+quoted(manage)
 	settings := f.code(f.glob(path.Join(dir, "*/settings*.py"), path.Join(dir, "*/settings/*.py"))...)
 	if module := cmp.Or(find(`WSGI_APPLICATION\s*=\s*["']([\w.]+)\.application`, settings), moduleOf(dir, f.glob(path.Join(dir, "*/wsgi.py"))...)); module != "" {
 		server = wsgi("--chdir " + quoted(dir) + " " + quoted(module))
 		server.framework = "Django"
-		const variable = "DJANGO_SETTINGS_MODULE"
-		defaultIn := func(file string) string { return find(variable+`["']\s*(?:,|\]\s*=)\s*["']([\w.]+)["']`, f.code(file)) }
-		if served := defaultIn(path.Join(dir, strings.ReplaceAll(module, ".", "/")+".py")); served != "" && served != defaultIn(manage) {
-			found.Env = merged(found.Env, map[string]string{variable: served})
+		if given.Web == "" {
+			run = f.settingsOfServer(path.Join(dir, strings.ReplaceAll(module, ".", "/")+".py"), manage) + run
 		}
 	}
 	if media := find(`(?m)^MEDIA_ROOT\s*=\s*(?:BASE_DIR\s*/|os\.path\.join\(BASE_DIR,)\s*["'](\w[\w/-]*)["']\)?\s*$`, settings); media != "" {
 		found.Persist = []string{path.Join(dir, media)}
 	}
-	run := "python " + quoted(manage)
 	if matches(`(?m)^\s*STATIC_ROOT\s*=`, settings) {
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: run + " collectstatic --noinput"})
 	}
@@ -72,6 +69,17 @@ func planDjango(f *folder, found *App, manage string) (server pythonServer) {
 		}
 	}
 	return server
+}
+
+var djangoSettings = regexp.MustCompile(`DJANGO_SETTINGS_MODULE["']\s*(?:,|\]\s*=)\s*["']([\w.]+)["']`)
+
+// settingsOfServer returns what a shell needs before manage.py, if the server's file names one module of settings, and that another.
+func (f *folder) settingsOfServer(server, manage string) string {
+	served := djangoSettings.FindAllStringSubmatch(f.code(server), -1)
+	if len(served) != 1 || served[0][1] == find(djangoSettings.String(), f.code(manage)) {
+		return ""
+	}
+	return "DJANGO_SETTINGS_MODULE=${DJANGO_SETTINGS_MODULE:-" + served[0][1] + "} "
 }
 
 // migrateUnlessSQLite is for settings that name two databases: only Django can tell which they choose.
@@ -141,11 +149,18 @@ func (f *folder) madeBy(makers, file string) string {
 	return strings.Join(names, "")
 }
 
+const addsPages = `\.(route|get|post|register_blueprint|include_router|add_url_rule|mount)\(`
+
 // completed names a file's app through the script that imports it, and may add its pages, unless importing that would start a server.
+// If the file has pages itself, a script that does anything else may be for development.
 func (f *folder) completed(file, object string) string {
 	module := moduleOf(".", file)
+	hasPages := matches(addsPages+`|(?ms)^`+object+`\b.*(^(import|from)\s|\w*(routes|views|blueprints)\w*\(`+object+`\b)`, f.code(file))
 	for _, script := range f.glob("main.py", "run.py", "server.py", "app.py", "application.py") {
 		source := runAtImport(f.code(script))
+		if hasPages && matches(`\w\(|=`, regexp.MustCompile(addsPages+`.*`).ReplaceAllString(source, "")) {
+			continue
+		}
 		imports := `(?m)^from\s+` + regexp.QuoteMeta(module) + `\s+import\s*(\([^)]*|[^(\n]*)\b` + object + `\s*([,)]|$)`
 		if name := moduleOf(".", script); matches(imports, source) && !matches(`\b(run|serve|main|start)\w*\(`, source) && f.first(name+"/__init__.py") == "" {
 			return name + ":" + object

@@ -28,8 +28,8 @@ var (
 	serverPage = regexp.MustCompile(`(?i)\.(php\d?|phtml|f?cgi|jsp|aspx?|ashx|cshtml|cfm)$|(^|/)cgi-bin/`)
 	sourceName = regexp.MustCompile(`\.(py|rb|go|pl|java|kt|cs|rs|exs?)$`)
 	// serverLibrary tells a server in those languages from a tool or an example.
-	serverLibrary = regexp.MustCompile(`(?im)^\s*(import|from|require|use|using)\b.*\b(flask|fastapi|django|bottle|starlette|quart|sanic|tornado|aiohttp|streamlit|wsgiref|http\.?server|cgi|` +
-		`sinatra|rack|webrick|mojolicious|servlet|springframework|ktor|aspnetcore|actix_web|axum|rocket|plug|phoenix)\b|"net/http"|"github\.com/(gin-gonic|labstack|gofiber)/`)
+	serverLibrary = regexp.MustCompile(`(?im)^\s*(import|from|require|use|using)\b.*\b(flask|fastapi|django|bottle|starlette|quart|sanic|tornado|aiohttp|streamlit|wsgiref|net\.httpserver|cgi|` +
+		`sinatra|rack|webrick|mojolicious|servlet|springframework|ktor|aspnetcore|actix_web|axum|rocket|plug|phoenix)\b|\bdef do_POST\(|\(\S*BaseHTTPRequestHandler\)|"net/http"|"github\.com/(gin-gonic|labstack|gofiber)/`)
 )
 
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
@@ -38,7 +38,7 @@ func (f *folder) hasServer() bool {
 	p, isWhole := readPackage(f), f.first("index.html") != ""
 	site, main := f.siteFolder(), path.Clean(p.Main)
 	namesProgram := scriptName.MatchString(main) && main != "index.js" && f.first(main) != "" // npm init writes index.js, whatever there is
-	if p.uses(nodeServers...) || isWhole && namesProgram || len(f.glob("*/*.php")) > 0 {
+	if p.uses(nodeServers...) || isWhole && namesProgram || len(f.uploaded().glob("*/*.php")) > 0 {
 		return true
 	}
 	isForBrowsers := func(name string) bool { return !isWhole && app.Within(name, site) }
@@ -57,7 +57,7 @@ func (f *folder) startsServerByDefault(p packageJSON) bool {
 	if main := path.Clean(p.Main); scriptName.MatchString(main) && !p.uses("electron") {
 		names = append(names, main)
 	}
-	return serverScript.MatchString(f.code(f.first(names...)))
+	return p.script("start") == "" && serverScript.MatchString(f.code(f.first(names...)))
 }
 
 // serverSource returns the first file of a server's in top and the folders that it enters, or "".
@@ -71,7 +71,7 @@ func (f *folder) serverSource(top string, enters, isForBrowsers func(name string
 		text := f.scan(name)
 		return serverScript.MatchString(text) || functionFolder.MatchString(name) && hostedFunction.MatchString(text)
 	}
-	_ = fs.WalkDir(f.FS, top, func(name string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(f.uploaded().FS, top, func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil || name == top: // what cannot be read cannot be uploaded
 		case entry.IsDir():

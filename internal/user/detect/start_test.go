@@ -116,6 +116,7 @@ func TestABuiltSiteIsNotPublishedInAServersPlace(t *testing.T) {
 	expect(t, files{"index.html": "", "package.json": "{" + vite}, []expectation{
 		{files{"server.js": server}, "web=node server.js;"},
 		{files{"package.json": `{"main": "api/run.js", ` + vite, "api/run.js": server}, "web=node api/run.js;"},
+		{files{"package.json": "{" + strings.Replace(vite, `"build"`, `"start": "vite", "build"`, 1), "server.js": server}, "static=app"},
 		{files{"public/api/mail.php": ""}, `static = "dist"`},
 		{files{"static/server.js": server}, `static = "dist"`},
 		{files{"src/mocks/server.js": server, "scripts/fetch.js": server, "public/lib.js": server, "requirements.txt": ""}, "static=app"},
@@ -131,18 +132,19 @@ func TestThePythonAppThatStartsIsTheWholeOne(t *testing.T) {
 		{files{"main.py": "from app import app\nimport routes\n" + guard}, " main:app;"},
 		{files{"run.py": "from app import db, app\napp.register_blueprint(pages)\n"}, " run:app;"},
 		{files{"run.py": "from app import app\napp.run()\n"}, " app:app;"},
+		{files{"app.py": "app = Flask(a)\n@app.route('/')\n", "run.py": "from app import app, db\ndb.drop_all()\n"}, " app:app;"},
 		{files{"main.py": "from tasks import app\n"}, " app:app;"},
 	})
 }
 
 func TestDjangosCommandsGetTheServersSettings(t *testing.T) {
-	uses := func(module string) *fstest.MapFile {
-		return &fstest.MapFile{Data: []byte("import django\nos.environ.setdefault(\n'DJANGO_SETTINGS_MODULE', '" + module + "')\n")}
+	uses := func(module string) string {
+		return "os.environ.setdefault(\n'DJANGO_SETTINGS_MODULE', '" + module + "')\n"
 	}
-	f := &folder{FS: fstest.MapFS{"requirements.txt": {}, "manage.py": uses("s.local"), "s/wsgi.py": uses("s.live")}}
-	found, err := f.detect(Given{})
-	require.NoError(t, err)
-	require.Equal(t, "s.live", found.Env["DJANGO_SETTINGS_MODULE"])
+	expect(t, merged(django, files{"manage.py": "import django\n" + uses("s.local"), "s/settings.py": "env['DATABASE_URL']"}), []expectation{
+		{files{"s/wsgi.py": uses("s.live")}, "release=DJANGO_SETTINGS_MODULE=${DJANGO_SETTINGS_MODULE:-s.live} python manage.py migrate"},
+		{files{"s/wsgi.py": "if debug:\n    " + uses("s.debug") + uses("s.live")}, "release=python manage.py migrate"},
+	})
 }
 
 func TestAServerIsKnownWhateverItsFileIsCalled(t *testing.T) {
@@ -155,7 +157,7 @@ func TestAServerIsKnownWhateverItsFileIsCalled(t *testing.T) {
 		{files{"functions/send.ts": "export const handler = async (event) => {}"}, refused},
 		{files{"cgi-bin/mail": ""}, refused},
 		{files{"mail.ASPX": ""}, refused},
-		{files{"lessons/sort.py": "import random", "api/client.js": "export default function load(url) {}"}, "static=pages"},
+		{files{"lessons/sort.py": "import random", "serve.py": "import http.server", "api/client.js": "export default function load(url) {}"}, "static=pages"},
 	})
 }
 
@@ -173,4 +175,19 @@ func TestAWorkerInAnotherLanguageGetsItsPackages(t *testing.T) {
 		assert.NotContains(t, describe(t, Given{Web: c[0]}, project), c[2])
 		assert.Contains(t, describe(t, Given{Web: c[0], Workers: c[1:2]}, project), c[2])
 	}
+	assert.NotContains(t, describe(t, Given{Web: "node web.js", Workers: []string{"python3 job.py"}}, project), "pip install", "it may use the node's packages")
+}
+
+func TestOnlyWhatIsUploadedCountsAsAServerWhateverItsFolderIsCalled(t *testing.T) {
+	for _, name := range []string{"caf\xe9/old/db.php", "old/db.php"} {
+		project := files{"index.html": "", name: ""}
+		assert.Contains(t, describe(t, Given{}, project), "beside a server's source")
+		assert.Contains(t, describe(t, Given{Exclude: []string{"*.php"}}, project), "static=pages")
+	}
+}
+
+func TestOnlyTheBuildersModeCounts(t *testing.T) {
+	p := packageJSON{Scripts: map[string]any{"test": "vitest --mode test", "site": "vite build -m staging"}}
+	assert.Empty(t, p.modeOf("npm run test && vite build"))
+	assert.Equal(t, "staging", p.modeOf("npm run test && npm run site"))
 }

@@ -8,6 +8,6 @@ Status: fixed. Rank A.
 
 **Cause.** [Only sites without a builder](source-published-as-site.md) were searched for a server.
 
-**Fix.** A server's file in `public` or `static`, which builders copy, refuses the deploy. A `server.js` or `main` that is a server is started. The whole search would refuse too much here: sources often hold a mock server, which is not published.
+**Fix.** A server's file in `public` or `static`, which builders copy, refuses the deploy. A `server.js` or `main` that is a server is started, if there is no start script: at first a mock took a site's place. The whole search would refuse too much here: sources often hold a mock server, which is not published.
 
 **Test.** `TestABuiltSiteIsNotPublishedInAServersPlace`.

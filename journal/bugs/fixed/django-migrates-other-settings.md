@@ -8,6 +8,6 @@ Status: fixed. Rank B.
 
 **Cause.** `manage.py` defaulted to local settings with SQLite, and `wsgi.py` to those for production.
 
-**Fix.** Where they differ, the server's become the default of `DJANGO_SETTINGS_MODULE` for the build and for commands.
+**Fix.** Where they differ, the server's are the default for `migrate` and `collectstatic`. A first fix set the variable for the whole app, and a second tester had it put a server with a `Procfile` on its development database.
 
 **Test.** `TestDjangosCommandsGetTheServersSettings`.

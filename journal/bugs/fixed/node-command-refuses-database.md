@@ -6,6 +6,6 @@ Status: fixed. Rank C.
 
 **Cause.** Only servers and workers loaded [the piece that trusts the stack's own database](node-pg-sslmode-require.md).
 
-**Fix.** Commands load it too.
+**Fix.** Commands load it too. As for a server, a script that starts Node's permission model must then unset `NODE_OPTIONS`.
 
 **Test.** `nodeTrustsOnlyItsOwnDatabase`.

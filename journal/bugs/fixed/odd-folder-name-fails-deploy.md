@@ -6,6 +6,6 @@ Status: fixed. Rank C.
 
 **Cause.** Go's `io/fs` takes only such names.
 
-**Fix.** Packing opens folders through the root itself.
+**Fix.** Packing opens folders through the root itself. At first the searches for a site's secrets still passed over such folders, which a second tester found.
 
 **Test.** `TestSmallThingsThatUsersExpect`.

@@ -8,6 +8,6 @@ Status: fixed. Rank B.
 
 **Cause.** Detection took the first variable of the first file that makes an app.
 
-**Fix.** Of several it takes `app` or `application`, as Flask does, and otherwise refuses. It goes through a usual script that imports the app, unless that starts a server as it is imported.
+**Fix.** Of several it takes `app` or `application`, as Flask does, and otherwise refuses. It goes through a usual script that imports the app, unless that starts a server as it is imported. At first that also ran a development script that dropped the tables, so an app with pages of its own now takes only a script that adds more.
 
 **Test.** `TestThePythonAppThatStartsIsTheWholeOne`.
