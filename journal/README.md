@@ -221,6 +221,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [own-srid-fails-backups](bugs/open/own-srid-fails-backups.md) | C | A PostGIS database gets no backup if a `geography` or generated column uses an SRID of its own. | open |
+| [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | The node's PHP deletes no old session, so they slow wakes, and at about 65,000 fill `/tmp` until a boot. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for sidekiq-cron, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
