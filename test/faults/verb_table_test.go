@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -166,10 +167,10 @@ func (s *scene) repeat() (said string) {
 }
 
 // look returns all that a user can see of the scene. A host that may be half made or half gone is absent if it refuses.
-func (s *scene) look(halfThere ...string) map[string]string {
+func (s *scene) look(mayRefuse ...string) map[string]string {
 	seen := map[string]string{"tokens": fmt.Sprint(s.tokens())}
 	for _, host := range hosts {
-		seen[host] = s.served(host, slices.Contains(halfThere, host))
+		seen[host] = s.served(host, slices.Contains(mayRefuse, host))
 	}
 	if seen["tally"] == absent {
 		return seen
@@ -185,6 +186,18 @@ func (s *scene) look(halfThere ...string) map[string]string {
 	return seen
 }
 
+// isHalfThere reports whether the host's app has no release yet, or its destruction is recorded.
+func (s *scene) isHalfThere(host string) bool {
+	if strings.Contains(host, ".") {
+		host = "tally"
+	}
+	said, _ := s.Command("run", host, "--", "true").CombinedOutput()
+	s.t.Logf("%s refuses, and a command gets: %s", host, said)
+	return halfThere.Match(said)
+}
+
+var halfThere = regexp.MustCompile(`destruction is recorded|does not hold the stack|no release|not been deployed|never been deployed|no app`)
+
 func (s *scene) served(host string, mayRefuse bool) (seen string) {
 	var last string
 	s.Eventually(host+" answers", func() bool {
@@ -194,7 +207,7 @@ func (s *scene) served(host string, mayRefuse bool) (seen string) {
 			var got view
 			reply.JSON(s.t, &got)
 			seen = fmt.Sprint(got.Label, got.Rows, got.Lines)
-		case reply.Status == http.StatusNotFound, reply.Status == http.StatusServiceUnavailable && mayRefuse:
+		case reply.Status == http.StatusNotFound, reply.Status == http.StatusServiceUnavailable && mayRefuse && s.isHalfThere(host):
 			seen = absent
 		case reply.Body != last:
 			last = reply.Body

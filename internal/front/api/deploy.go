@@ -64,10 +64,8 @@ func (a *API) createIfNew(call *stackCall, pick pickNodes) (err error) {
 		if err == nil {
 			entry, err = a.Cluster.Directory.Claim(ctx, entry)
 		}
-	} else if err == nil && (entry.MovedAt != 0 || a.summaries(ctx, []directory.App{entry})[entry.ID].Epoch != 0) {
-		return nil
 	} else if err == nil {
-		if unbegun, err := a.Cluster.Groups.Unbegun(ctx, directory.GroupID(entry.ID), entry.Replicas); !unbegun {
+		if unbegun, err := a.isUnbegun(ctx, entry); !unbegun {
 			return err
 		}
 	}
@@ -85,6 +83,23 @@ func (a *API) createIfNew(call *stackCall, pick pickNodes) (err error) {
 		call.home = entry.Replicas[0]
 	}
 	return nil
+}
+
+func (a *API) isUnbegun(ctx context.Context, entry directory.App) (bool, error) {
+	if entry.MovedAt != 0 || a.summaries(ctx, []directory.App{entry})[entry.ID].Epoch != 0 {
+		return false, nil
+	}
+	return a.Cluster.Groups.Unbegun(ctx, directory.GroupID(entry.ID), entry.Replicas)
+}
+
+// explainUnknown tells a reader, such as a repeated deploy, that a name with no log behind it is no app yet.
+func (a *API) explainUnknown(r *http.Request, unknown error) error {
+	if entry, err := a.Cluster.Directory.Lookup(r.Context(), r.PathValue("name")); err == nil {
+		if unbegun, _ := a.isUnbegun(r.Context(), entry); unbegun {
+			return failure(http.StatusNotFound, "the making of %s was cut short: deploy it again", entry.ID.Name())
+		}
+	}
+	return unknown
 }
 
 // awaitReplica gives a node a moment to make its replica. Create needs only a quorum, so
