@@ -623,7 +623,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [crowded-node-fails-backups](bugs/fixed/crowded-node-fails-backups.md) | C | Every backup on a node failed while its disk was within about 300 MiB of making some app's volume full. | fixed |
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
-| [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
+| [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [cut-fork-cannot-be-repeated](bugs/fixed/cut-fork-cannot-be-repeated.md) | C | A fork that failed after its record could not be repeated. | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [cut-undo-keeps-name](bugs/fixed/cut-undo-keeps-name.md) | C | A crash while a failed restore or first deploy was undone kept its name from being used. | fixed |
