@@ -110,7 +110,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c := &Cluster{Peers: members.Peers, Members: members, room: room}
-	if c.marks, err = watch.Begin(func() *marks.Table { return openMarks(cfg, c.Peers.Self()) }, members.Stop); err != nil {
+	if c.marks, err = watch.Begin(func() *marks.Table { return openMarks(cfg, c.Peers.Self()) }, watch.PollAmong(members), members.Stop); err != nil {
 		return nil, errors.Join(err, members.Close())
 	}
 	var repairer atomic.Pointer[repair.Repairer]
@@ -124,7 +124,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		cfg.Logger.Warn("could not go through the replicas that were set aside; the next start tries again", "error", err)
 	}
 	registry := &registry{ready: make(chan struct{})}
-	if c.Groups, err = startGroups(cfg, groupsDir, members, c.marks, room, registry, onAdded); err != nil {
+	if c.Groups, err = startGroups(cfg, groupsDir, members, watch, c.marks, room, registry, onAdded); err != nil {
 		return nil, errors.Join(err, c.marks.Close(), members.Close())
 	}
 	c.Directory = directory.New(members, c.Groups)

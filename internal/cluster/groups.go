@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/standstill"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/statefile"
@@ -22,7 +23,7 @@ const (
 )
 
 // startGroups runs the node's replicas, of stacks and of shards, over the peer transport.
-func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.Table, room *room, registry group.Registry, onAdded func()) (*group.Host, error) {
+func startGroups(cfg Config, dir string, members *member.List, watch *standstill.Watch, logMarks *marks.Table, room *room, registry group.Registry, onAdded func()) (*group.Host, error) {
 	peers := members.Peers
 	reweighing := func(tell func(app.ID)) func(group.ID) {
 		return func(id group.ID) {
@@ -58,7 +59,7 @@ func startGroups(cfg Config, dir string, members *member.List, logMarks *marks.T
 	room.groups.Store(host)
 	go room.scale.run(members.Context(), host, cfg.Weigh)
 	receive := func(from peer.ID, payload []byte) {
-		if !members.Removed(from) && members.Context().Err() == nil {
+		if !members.Removed(from) && !watch.Doubts(from) && members.Context().Err() == nil {
 			host.Receive(from, payload)
 		}
 	}

@@ -38,7 +38,10 @@ func TestAMachineThatStoodStillWaitsAsAfterAReboot(t *testing.T) {
 			if running {
 				_ = behind.tryStart(patience)
 				require.Error(t, resumed.lead(a.ID, func(ctx context.Context, g *group.Handle) error { return g.Confirm(ctx) }))
-				require.ErrorIs(t, context.Cause(resumed.Context()), standstill.Err)
+				require.NoError(t, resumed.Context().Err(), "one peer's clock stops no node")
+				_ = ahead.tryStart(patience)
+				eventually(t, func(c *assert.CollectT) { require.ErrorIs(c, context.Cause(resumed.Context()), standstill.Err) })
+				ahead.stop()
 				behind.stop()
 			}
 			resumed.stop()

@@ -233,13 +233,13 @@ func (l *List) persistLoop() {
 			l.forgetRetired()
 		}
 		l.cfg.Reserve.Refill()
-		if l.touched.Swap(false) {
+		if l.touched.Swap(false) || l.mayBeUnwritable() {
 			err = l.identity.raiseCounter()
 			l.wakeProbes()
 		}
 		if !isRefusal(err) {
 			lastWell = time.Now()
-		} else if l.Touch(); began.Sub(lastWell) > unwritableGaps*l.cfg.ProbeGap && l.isReplaceable() {
+		} else if began.Sub(lastWell) > unwritableGaps*l.cfg.ProbeGap && l.isReplaceable() {
 			l.cancel(fmt.Errorf("%w: %w", errUnwritable, err))
 		}
 		if tick%witnessedSaveTicks == 0 {
@@ -252,6 +252,7 @@ func (l *List) persistLoop() {
 			l.cfg.Logger.Warn("could not save membership state", "error", err)
 		}
 		failing = err != nil
+		l.unwritable.Store(isRefusal(err))
 		gap = min(max(counterGap, time.Since(began)*saveShareInverse), maxCounterGap)
 	}
 }

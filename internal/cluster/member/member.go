@@ -72,17 +72,18 @@ type List struct {
 	Peers  *peer.Transport
 	Gossip *gossip.Gossip
 
-	cfg      Config
-	identity *identityFile
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	loops    sync.WaitGroup
-	entered  atomic.Bool // joined, and the disk has passed its check
-	touched  atomic.Bool
-	joining  joinState
-	trips    trips
-	run      uint64 // names this process
-	raised   bool   // this start has a counter of its own; set before entered
+	cfg        Config
+	identity   *identityFile
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	loops      sync.WaitGroup
+	entered    atomic.Bool // joined, and the disk has passed its check
+	touched    atomic.Bool
+	unwritable atomic.Bool
+	joining    joinState
+	trips      trips
+	run        uint64 // names this process
+	raised     bool   // this start has a counter of its own; set before entered
 
 	announceMu sync.Mutex
 	self       record // guarded by announceMu

@@ -61,6 +61,8 @@ type Load struct {
 	Cores int `cbor:"32,keyasint,omitempty"`
 	// DiskBytes is the size of its disk.
 	DiskBytes int64 `cbor:"33,keyasint,omitempty"`
+	// Unwritable says that its disk refuses writes, and not for lack of room.
+	Unwritable bool `cbor:"34,keyasint,omitempty"`
 }
 
 // IsWeighed is false for a node that has just started, or is of an earlier release.

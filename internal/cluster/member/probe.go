@@ -41,6 +41,7 @@ func (l *List) statusFor(id peer.ID) status {
 	s.Timing = l.trips.tell(id)
 	if l.entered.Load() {
 		load := l.cfg.Load()
+		load.Unwritable = l.unwritable.Load()
 		s.Load = &load
 	}
 	return s

@@ -22,7 +22,12 @@ var errUnwritable = errors.New("this node's disk refuses writes, so it stops and
 // isRefusal is false for a disk that is only full.
 func isRefusal(err error) bool { return statefile.IsDiskFault(err) || errors.Is(err, unix.EROFS) }
 
+// mayBeUnwritable writes nothing, so an idle node may ask.
+func (l *List) mayBeUnwritable() bool {
+	return l.unwritable.Load() || isRefusal(unix.Access(l.identity.path, unix.W_OK))
+}
+
 func (l *List) isReplaceable() bool {
-	others := slices.DeleteFunc(l.All(), func(n Node) bool { return n.ID == l.selfID || n.Health != Up || n.Draining })
+	others := slices.DeleteFunc(l.Neighbours(), func(n Neighbour) bool { return n.ID == l.selfID || n.Health != Up || n.Draining || n.Unwritable })
 	return len(others) >= replacingNodes
 }

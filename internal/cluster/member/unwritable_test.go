@@ -9,16 +9,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func ownDisk(t *testing.T, dir string) (remount func(flags uintptr)) {
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, ""); err != nil {
+		t.Skip("it needs root:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
+	return func(flags uintptr) {
+		require.Eventually(t, func() bool { return unix.Mount("", dir, "", unix.MS_REMOUNT|flags, "") == nil }, patience, time.Millisecond)
+	}
+}
+
 func TestANodeWhoseDiskRefusesWritesStopsOnceItCanBeReplaced(t *testing.T) {
 	cfgs := configs(t, 4, 3)
 	bad := &cfgs[0]
-	if err := unix.Mount("tmpfs", bad.Dir, "tmpfs", 0, ""); err != nil {
-		t.Skip("it needs root:", err)
-	}
-	t.Cleanup(func() { _ = unix.Unmount(bad.Dir, unix.MNT_DETACH) })
-	remount := func(flags uintptr) {
-		require.Eventually(t, func() bool { return unix.Mount("", bad.Dir, "", unix.MS_REMOUNT|flags, "") == nil }, patience, time.Millisecond)
-	}
+	remount := ownDisk(t, bad.Dir)
 	bad.ProbeGap = 100 * time.Millisecond
 	l := start(t, cfgs[:3]...)[0]
 	remount(unix.MS_RDONLY)
@@ -38,4 +42,22 @@ func TestANodeWhoseDiskRefusesWritesStopsOnceItCanBeReplaced(t *testing.T) {
 	remount(unix.MS_RDONLY)
 	_, err := tryStart(t, *bad, patience)
 	require.ErrorIs(t, err, errUnwritable, "a restart must not begin repair's wait anew")
+}
+
+func TestIdleNodesStopOnlyWhileThreeOthersCanWrite(t *testing.T) {
+	cfgs := configs(t, 4, 3)
+	first, second := ownDisk(t, cfgs[0].Dir), ownDisk(t, cfgs[1].Dir)
+	cfgs[0].ProbeGap, cfgs[1].ProbeGap = 100*time.Millisecond, time.Minute
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists[:1], 4, 0)
+	time.Sleep(2 * counterGap)
+	second(unix.MS_RDONLY)
+	require.Eventually(t, func() bool { return lists[0].LoadOf(lists[1].selfID).Unwritable }, patience, 20*time.Millisecond)
+	first(unix.MS_RDONLY)
+	time.Sleep(2 * unwritableGaps * cfgs[0].ProbeGap)
+	require.NoError(t, lists[0].Context().Err())
+
+	second(0)
+	require.Eventually(t, func() bool { return lists[0].Context().Err() != nil }, patience, 20*time.Millisecond)
+	require.ErrorIs(t, context.Cause(lists[0].Context()), errUnwritable)
 }

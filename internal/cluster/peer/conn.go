@@ -139,6 +139,9 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) receive(f frame) error {
 	switch f.kind {
 	case kindMessage:
+		if prefacer := c.t.opts.Prefacer; prefacer != nil && f.name == prefaceChannel {
+			prefacer.HearPreface(c.peer, f.body, time.Since(c.created))
+		}
 		c.t.deliver(c.peer, f.name, f.body)
 	case kindPiece:
 		whole, done, err := c.arriving.add(f)

@@ -12,7 +12,8 @@ const (
 // Prefacer makes and reads prefaces. Neither may block.
 type Prefacer interface {
 	Preface() []byte
-	HearPreface(from ID, preface []byte)
+	// HearPreface takes one that is no older than mostAge.
+	HearPreface(from ID, preface []byte, mostAge time.Duration)
 }
 
 // duePreface needs c.mu.

@@ -120,9 +120,6 @@ func New(opts Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.ready.Store(!opts.Starting)
 	Handle(t, pingCall, func(context.Context, ID, struct{}) (bool, error) { return t.ready.Load(), nil })
-	if opts.Prefacer != nil {
-		t.OnMessage(prefaceChannel, opts.Prefacer.HearPreface)
-	}
 	go t.acceptLoop()
 	return t, nil
 }

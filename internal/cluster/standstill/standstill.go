@@ -25,6 +25,9 @@ const (
 	driftParts = 1000
 )
 
+// These marks hold a node's last reading, and when its machine's boot was first read.
+const lastKey, firstKey = "clock/", "clock-first/"
+
 // Err stops a node, whose next start is as after a reboot.
 var Err = errors.New("this machine has stood still, and may have been resumed from a snapshot: start the node again")
 
@@ -52,16 +55,24 @@ func machineClock() (uint64, time.Duration) {
 type reading struct {
 	boot     uint64
 	lead, at time.Duration
+	mostAge  time.Duration // by which the true lead may be greater
 }
+
+func (r reading) driftSince(last reading) time.Duration { return (r.at - last.at).Abs() / driftParts }
+
+func (r reading) leapsFrom(last reading) bool { return r.lead > last.lead+r.driftSince(last)+slack }
 
 // Watch is a peer.Prefacer.
 type Watch struct {
-	clock Clock
+	clock   Clock
+	doubted sync.Map // by peer.ID
 
 	mu    sync.Mutex
 	early map[peer.ID]reading // until Begin
 	table *marks.Table
-	stop  func(error)
+	// These are set before the table.
+	poll Poll
+	stop func(error)
 }
 
 // New uses this machine's clock if given none.
@@ -78,58 +89,114 @@ func (w *Watch) Preface() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, boot), uint64(up))
 }
 
-// HearPreface implements peer.Prefacer.
-func (w *Watch) HearPreface(from peer.ID, preface []byte) {
+// read takes a preface that has just arrived. It fails for one that says nothing of another machine.
+func (w *Watch) read(preface []byte, mostAge time.Duration) (_ reading, ok bool) {
 	var theirs struct {
 		Boot uint64
 		Up   time.Duration
 	}
 	boot, up := w.clock()
-	if _, err := binary.Decode(preface, binary.BigEndian, &theirs); err != nil || from == 0 || boot == 0 || theirs.Boot == 0 || theirs.Boot == boot {
+	_, err := binary.Decode(preface, binary.BigEndian, &theirs)
+	return reading{theirs.Boot, theirs.Up - up, up, mostAge}, err == nil && boot != 0 && theirs.Boot != 0 && theirs.Boot != boot
+}
+
+// HearPreface implements peer.Prefacer.
+func (w *Watch) HearPreface(from peer.ID, preface []byte, mostAge time.Duration) {
+	now, ok := w.read(preface, mostAge)
+	if !ok || from == 0 {
 		return
 	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if now := (reading{theirs.Boot, theirs.Up - up, up}); w.table == nil {
+	table := w.table
+	if table == nil {
 		w.early[from] = now
-	} else if w.hasLeapt(from, now) {
-		w.stop(errors.Join(Err, w.table.Disown()))
+	}
+	w.mu.Unlock()
+	if table == nil || recordUnlessLeapt(table, from, now) {
+		return
+	}
+	if _, already := w.doubted.LoadOrStore(from, true); !already {
+		go w.settle(table, from, now)
+	}
+}
+
+// Doubts reports whether a node's lead has leapt, perhaps because this machine stood still. No log may then hear from it.
+func (w *Watch) Doubts(node peer.ID) bool {
+	_, doubts := w.doubted.Load(node)
+	return doubts
+}
+
+func (w *Watch) settle(table *marks.Table, from peer.ID, now reading) {
+	found := w.judge(table, from)
+	for ; found == undecided; found = w.judge(table, from) {
+		time.Sleep(pollGap)
+	}
+	if found == stoodStill {
+		w.stop(errors.Join(Err, table.Disown()))
+	} else if found == ran {
+		record(table, from, now)
+		w.doubted.Delete(from)
 	}
 }
 
 // Begin returns the node's marks, which are none if the machine has stood still. If it does so later, stop is called.
-func (w *Watch) Begin(openMarks func() *marks.Table, stop func(error)) (*marks.Table, error) {
+func (w *Watch) Begin(openMarks func() *marks.Table, poll Poll, stop func(error)) (*marks.Table, error) {
+	w.poll, w.stop = poll, stop
+	table := openMarks()
+	for early := w.takeEarly(table); len(early) > 0; early = w.takeEarly(table) {
+		for w.anyMayShowStandstill(table, early) { // a new table takes them all
+			if err := table.Disown(); err != nil {
+				return nil, errors.Join(Err, err)
+			}
+			table = openMarks()
+		}
+	}
+	return table, nil
+}
+
+// takeEarly puts the table to use once no reading waits.
+func (w *Watch) takeEarly(table *marks.Table) map[peer.ID]reading {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.table, w.stop = openMarks(), stop
-	for w.anyEarlyHasLeapt() { // a new table takes them all
-		if err := w.table.Disown(); err != nil {
-			return nil, errors.Join(Err, err)
-		}
-		w.table = openMarks()
+	early := w.early
+	if w.early = map[peer.ID]reading{}; len(early) == 0 {
+		w.table = table
 	}
-	return w.table, nil
+	return early
 }
 
-func (w *Watch) anyEarlyHasLeapt() bool {
-	for from, now := range w.early {
-		if w.hasLeapt(from, now) {
+// anyMayShowStandstill does not wait for a verdict: a node that is starting loses little with its marks.
+func (w *Watch) anyMayShowStandstill(table *marks.Table, readings map[peer.ID]reading) bool {
+	for from, now := range readings {
+		if recordUnlessLeapt(table, from, now) {
+			continue
+		} else if w.judge(table, from) != ran {
 			return true
 		}
+		record(table, from, now)
 	}
 	return false
 }
 
-// hasLeapt records a reading unless its lead has grown too much. One that was delayed seems to have less, so a lead falls only as by drift.
-func (w *Watch) hasLeapt(from peer.ID, now reading) bool {
-	key := "clock/" + from.String()
-	if mark, _ := w.table.Get(key); mark[0] == now.boot {
-		lead, drift := time.Duration(mark[1]), (now.at-time.Duration(mark[2])).Abs()/driftParts
-		if now.lead > lead+drift+slack {
-			return true
-		}
-		now.lead = max(now.lead, lead-drift)
+// recordUnlessLeapt lets only a reading's upper bound set or lower a lead, since one that was delayed seems to have less.
+func recordUnlessLeapt(table *marks.Table, from peer.ID, now reading) bool {
+	if last, most := lastReading(table, from), now.lead+now.mostAge; last.boot != now.boot {
+		_ = table.Put(firstKey+from.String(), marks.Value{now.boot, uint64(now.at)})
+		now.lead = most
+	} else if now.leapsFrom(last) {
+		return false
+	} else {
+		now.lead = max(now.lead, min(most, last.lead), last.lead-now.driftSince(last))
 	}
-	_ = w.table.Put(key, marks.Value{now.boot, uint64(now.lead), uint64(now.at)}) // a failure leaves the next process no marks
-	return false
+	record(table, from, now)
+	return true
+}
+
+func record(table *marks.Table, from peer.ID, r reading) {
+	_ = table.Put(lastKey+from.String(), marks.Value{r.boot, uint64(r.lead), uint64(r.at)}) // a failure leaves the next process no marks
+}
+
+func lastReading(table *marks.Table, from peer.ID) reading {
+	mark, _ := table.Get(lastKey + from.String())
+	return reading{boot: mark[0], lead: time.Duration(mark[1]), at: time.Duration(mark[2])}
 }

@@ -2,12 +2,22 @@ package standstill
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/marks"
 )
+
+func hearAndSettle(t *testing.T, w *Watch, from peer.ID, other *Watch) {
+	synctest.Test(t, func(*testing.T) {
+		w.HearPreface(from, other.Preface(), 0)
+		synctest.Wait()
+	})
+}
 
 func TestOnlyALeadThatLeapsStopsTheNode(t *testing.T) {
 	const day = 24 * time.Hour
@@ -30,13 +40,53 @@ func TestOnlyALeadThatLeapsStopsTheNode(t *testing.T) {
 		own, theirs, theirBoot, stopped := time.Minute, 2*time.Hour, uint64(2), false
 		w := New(func() (uint64, time.Duration) { return 1, own })
 		other := New(func() (uint64, time.Duration) { return theirBoot, theirs })
-		w.HearPreface(2, other.Preface())
-		_, err := w.Begin(marks.New, func(error) { stopped = true })
+		w.HearPreface(2, other.Preface(), 0)
+		_, err := w.Begin(marks.New, func() (map[peer.ID][]byte, bool, error) { return nil, false, nil }, func(error) { stopped = true })
 		require.NoError(t, err)
 		for _, s := range tc.steps {
 			own, theirs, theirBoot = own+s.own, theirs+s.theirs, theirBoot+s.reboots
-			w.HearPreface(2, other.Preface())
+			hearAndSettle(t, w, 2, other)
 		}
 		require.Equal(t, tc.stops, stopped, name)
+	}
+}
+
+func TestOnlyThisMachinesStandstillStopsTheNode(t *testing.T) {
+	var up [4]time.Duration // by node, of which 1 is watched
+	var w *Watch
+	of := func(node peer.ID) *Watch {
+		return New(func() (uint64, time.Duration) { return uint64(node), up[node] })
+	}
+	hear := func(node peer.ID) { hearAndSettle(t, w, node, of(node)) }
+	pass := func(d time.Duration, nodes ...peer.ID) {
+		for _, node := range nodes {
+			up[node] += d
+		}
+	}
+	hearLate := func() {
+		preface := of(2).Preface()
+		pass(time.Minute, 1, 2, 3)
+		w.HearPreface(2, preface, time.Minute)
+	}
+	for name, tc := range map[string]struct {
+		before func()
+		stops  bool
+	}{
+		"the first preface was read late": {hearLate, false},
+		"one was read late after a day":   {func() { hear(2); pass(24*time.Hour, 1, 2, 3); hearLate() }, false},
+		"one other's clock leapt":         {func() { hear(2); hear(3); pass(time.Minute, 2) }, false},
+		"this machine stood still":        {func() { hear(2); hear(3); pass(time.Minute, 2, 3) }, true},
+		"and met the third only then":     {func() { hear(2); pass(time.Minute, 1, 2, 3); pass(time.Minute, 2, 3); hear(3) }, true},
+	} {
+		w = of(1)
+		stopped := false
+		poll := func() (map[peer.ID][]byte, bool, error) {
+			return map[peer.ID][]byte{2: of(2).Preface(), 3: of(3).Preface()}, false, nil
+		}
+		_, err := w.Begin(marks.New, poll, func(error) { stopped = true })
+		require.NoError(t, err)
+		tc.before()
+		hear(2)
+		assert.Equal(t, tc.stops, stopped, name)
 	}
 }

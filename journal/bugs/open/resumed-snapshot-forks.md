@@ -9,7 +9,7 @@ Found by the developers, who are models, by reading.
 **Cause.** The [marks](../../design/old-disks.md) that give an old disk away go back with the memory.
 
 **Fix.** So does the machine's time since boot, unless the hypervisor advances it. Each connection now begins with that time, and a node keeps beside its marks how far each peer leads it.
-If a lead has grown by over 30 s and a thousandth of the time since, the node deletes its marks and exits, before it reads a message of that peer. Its next start is as after a reboot. A paused process and a step of the wall clock change no lead.
+If a lead has grown by over 30 s and a thousandth of the time since, no log hears from that peer. If the other leads bear it out, the node deletes its marks and exits. Its next start is as after a reboot. A paused process and a step of the wall clock change no lead.
 
 | Other ways | Why not |
 |---|---|
@@ -18,7 +18,7 @@ If a lead has grown by over 30 s and a thousandth of the time since, the node de
 | Doubt the logs, and go on running | A leader would keep a term in which it has forgotten entries |
 | The hypervisor's generation counter | It could not be tried without one |
 
-**Cost.** A machine that its hypervisor only froze for 30 s restarts its node, and waits for a stack's other two. A machine whose time since boot leaps ahead would do that to all its peers, once.
+**Cost.** A machine that its hypervisor only froze for 30 s restarts its node, and waits for a stack's other two. A machine whose time since boot leaps ahead does that to a peer that [has no third to ask](../fixed/false-standstill.md).
 
 **Still open.** Nothing shows if the hypervisor advances the clock, the snapshot is under 30 s old, the third node was resumed too, or it shares the machine or runs `62b2aab3`. To itself and to the third node, the machine is then one that was paused while the second died,
 and refusing it would mean that no stack outlives the loss of one node. The tests stand in for the clock, and one run of three real nodes set it back by a time namespace. No real snapshot was resumed.

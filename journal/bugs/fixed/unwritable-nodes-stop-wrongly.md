@@ -1,0 +1,13 @@
+# An idle node with a read-only disk stayed up, and three such nodes of four all stopped.
+
+Status: fixed. Rank C.
+
+**Found by** the tester of the fixes to membership, a model, at `84117483`, as `idle_unwritable_node_stays_up` and `unwritable_nodes_all_stop`. Both are flaws of [an unreleased fix](unwritable-node-stays-up.md).
+
+**Cause.** An idle node writes nothing, which counted as writing well. And the three others that must be up could be unwritable too.
+
+**Fix.** An idle node asks the kernel whether it could write. Nodes tell their neighbours when they cannot, and only neighbours that can are counted.
+
+**Cost.** One `access` a second. A disk that fails writes and does not turn read-only is still noticed only at the next write.
+
+**Test.** `TestIdleNodesStopOnlyWhileThreeOthersCanWrite` in `internal/cluster/member`.
