@@ -81,8 +81,9 @@ type Cluster struct {
 	Placement *placement.Placer
 	Repair    *repair.Repairer
 
-	room  *room
-	marks *marks.Table
+	groupsDir string
+	room      *room
+	marks     *marks.Table
 }
 
 const (
@@ -109,7 +110,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Peers: members.Peers, Members: members, room: room}
+	c := &Cluster{Peers: members.Peers, Members: members, groupsDir: groupsDir, room: room}
 	if c.marks, err = watch.Begin(func() *marks.Table { return openMarks(cfg, c.Peers.Self()) }, watch.PollAmong(members), members.Stop); err != nil {
 		return nil, errors.Join(err, members.Close())
 	}

@@ -63,3 +63,12 @@ func (c *Cluster) reclaim(replicas []discarded) {
 		})
 	}
 }
+
+// DiscardedReplicas returns the folders of those that may yet become forks.
+func (c *Cluster) DiscardedReplicas() (dirs []string, _ error) {
+	replicas, err := listDiscarded(c.groupsDir)
+	for _, old := range replicas {
+		dirs = append(dirs, old.dir)
+	}
+	return dirs, err
+}

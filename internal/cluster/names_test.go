@@ -64,6 +64,7 @@ func TestAStackGetsItsLostNameBackUnlessAnotherHasIt(t *testing.T) {
 	retired, err := desk.Directory.Retirements(ctx)
 	require.NoError(t, err)
 	require.Equal(t, []app.ID{rival.ID}, retired.Destroyed())
+	require.False(t, retired.HasEnded(lost.ID))
 	nameless, err = desk.Repair.FindNameless(ctx, nil)
 	require.NoError(t, err)
 	require.Empty(t, nameless)

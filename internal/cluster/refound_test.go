@@ -54,11 +54,23 @@ func loseAShard(t *testing.T) (_ directory.Shard, left []*node) {
 }
 
 func TestAShardIsMadeAgainWhileTheLowestNodeIsDown(t *testing.T) {
-	shard, left := loseAShard(t)
-	lowest, via := left[0].id(), left[2]
-	left[0].stop()
-	via.awaitSilent(lowest)
-	require.NoError(t, via.recover(repair.Stranded{Group: shard.Group()}))
+	nodes := newNodes(t, 6)
+	start(nodes...)
+	lowest := slices.MinFunc(nodes, func(a, b *node) int { return cmp.Compare(a.id(), b.id()) })
+	for shard := range directory.Shard(directory.Shards) {
+		lost, left := splitByShard(nodes, shard)
+		if slices.Contains(lost, lowest) {
+			continue
+		}
+		via := left[(slices.Index(left, lowest)+1)%len(left)]
+		for _, n := range append(lost, lowest) {
+			n.stop()
+		}
+		require.NoError(t, via.Members.Remove(via.Directory.Voters(shard)...))
+		require.NoError(t, via.recover(repair.Stranded{Group: shard.Group()}))
+		return
+	}
+	t.Skip("the lowest node has every shard")
 }
 
 func TestOnlyOneOfSeveralNodesMakesAShardAgain(t *testing.T) {

@@ -308,7 +308,10 @@ func (n *node) sweep() error {
 			n.replicaRemoved(app.ID(folder.Name()))
 		}
 	}
+	dirs, unlisted := n.cluster.DiscardedReplicas()
+	discarded, err := n.stacks.DiscardedNeed(dirs)
 	inUse, unread := n.stacks.ForksNeed() // before, as a fork can become a replica, and after, for the reverse
+	inUse.Releases, unread = append(inUse.Releases, discarded.Releases...), errors.Join(unread, unlisted, err)
 	for _, id := range n.stacks.Held() {
 		n.replicaAdded(id)
 		if err := n.cluster.Groups.Verify(directory.GroupID(id)); err != nil && n.ctx.Err() == nil {

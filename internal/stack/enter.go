@@ -35,7 +35,11 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*visitor, r
 		case err == nil || ctx.Err() != nil:
 			return v, reply{}, err
 		case errors.Is(err, errLeaving) && !errors.Is(err, errOutpaced):
-			return nil, reply{}, m.declineOnceCopied(ctx, ask.ID, asked)
+			wasCopying := m.phase(ask.ID) == life.Copying
+			err = m.declineOnceCopied(ctx, ask.ID, asked)
+			if calledOff := wasCopying && !m.hasLeft(ask.ID); !calledOff { // else the images may be here alone
+				return nil, reply{}, err
+			}
 		default:
 			return nil, reply{}, m.declineUnlessCatchingUp(ask.ID, err)
 		}

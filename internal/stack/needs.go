@@ -3,9 +3,12 @@ package stack
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/damage"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
 )
@@ -32,13 +35,33 @@ func (m *Manager) ForksNeed() (all ledger.Needs, _ error) {
 		if _, isStack := directory.StackOf(f.Group); !isStack || f.Kind != group.SetAside {
 			continue
 		}
-		records, logErr := m.Groups.UnsavedInFork(f)
-		state, stateErr := m.Ledgers.Peek(m.Groups.ForkMachineDir(f))
-		needs, err := ledger.NeedsOf(state, records)
-		if err = errors.Join(logErr, stateErr, err); err != nil {
-			return all, fmt.Errorf("read %s: %w", f.Name(), err)
+		needs, err := m.needsIn(m.Groups.ForkDir(f))
+		if err != nil {
+			return all, err
 		}
 		all.Releases = append(all.Releases, needs.Releases...)
 	}
 	return all, nil
+}
+
+// DiscardedNeed is ForksNeed for replicas that may yet become forks. One that is damaged or has gone will not.
+func (m *Manager) DiscardedNeed(dirs []string) (all ledger.Needs, _ error) {
+	for _, dir := range dirs {
+		needs, err := m.needsIn(dir)
+		if err != nil && !damage.Proved(err) && !errors.Is(err, fs.ErrNotExist) {
+			return all, err
+		}
+		all.Releases = append(all.Releases, needs.Releases...)
+	}
+	return all, nil
+}
+
+func (m *Manager) needsIn(dir string) (ledger.Needs, error) {
+	records, logErr := m.Groups.UnsavedInDir(dir)
+	state, stateErr := m.Ledgers.Peek(group.MachineDirIn(dir))
+	needs, err := ledger.NeedsOf(state, records)
+	if err = errors.Join(logErr, stateErr, err); err != nil {
+		return needs, fmt.Errorf("read %s: %w", filepath.Base(dir), err)
+	}
+	return needs, nil
 }

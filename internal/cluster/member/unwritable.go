@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,11 @@ func isRefusal(err error) bool { return statefile.IsDiskFault(err) || errors.Is(
 
 // mayBeUnwritable writes nothing, so an idle node may ask.
 func (l *List) mayBeUnwritable() bool {
-	return l.unwritable.Load() || isRefusal(unix.Access(l.identity.path, unix.W_OK))
+	file, err := os.OpenFile(l.identity.path, os.O_WRONLY, 0) // after an error, ext4 still passes access(2)
+	if err == nil {
+		err = file.Close()
+	}
+	return l.unwritable.Load() || isRefusal(err)
 }
 
 func (l *List) isReplaceable() bool {

@@ -36,11 +36,22 @@ type makers struct {
 
 // refound has a shard made again. An earlier release asks for no consent, and sends every order to the lowest node.
 func (r *Repairer) refound(ctx context.Context, shard directory.Shard) error {
-	candidates := r.upNodes()
 	if r.Members.Level() < format.Six {
-		candidates = r.Members.All()
+		return r.refoundOn(ctx, shard, slices.Min(append(placement.IDs(r.Members.All()), r.self)))
 	}
-	maker := slices.Min(append(placement.IDs(candidates), r.self))
+	var err error
+	for _, maker := range slices.Sorted(slices.Values(append(placement.IDs(r.upNodes()), r.self))) {
+		if err = r.refoundOn(ctx, shard, maker); !errors.Is(err, peer.ErrUnreachable) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *Repairer) refoundOn(ctx context.Context, shard directory.Shard, maker peer.ID) error {
+	telling, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	_ = r.Members.Gossip.Reconcile(telling, maker) // it refuses until it has heard of the removals
 	members, err := peer.Call[group.Members](ctx, r.Members.Peers, maker, refoundCall, shard)
 	if err != nil {
 		return fmt.Errorf("have %s make it again: %w", r.nameOf(maker), err)

@@ -91,6 +91,23 @@ func TestALeavingHomeWithoutAStandbyHoldsRequestsForItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestARequestThatAFailedHandOverHeldWakesTheStackAtHome(t *testing.T) {
+	for via := range peer.ID(3) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			l.Sleep(time.Millisecond)
+			l.images.refuses = func(peer.ID) bool {
+				time.Sleep(100 * time.Millisecond)
+				return true
+			}
+			home := l.Node(1).Process()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+			l.Sleep(time.Millisecond)
+			l.wake(via+1, 1, "image")
+		})
+	}
+}
+
 func TestALeavingHomeWhoseDiskCrawlsLetsTheStackBoot(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		standby, successor := l.standbyAndThird()

@@ -57,8 +57,11 @@ func ParseFork(name string) (Fork, bool) {
 
 func (h *Host) forkPath(f Fork) string { return filepath.Join(h.opts.Dir, f.Name()) }
 
-// ForkMachineDir returns the folder of the machine of a replica that was set aside.
-func (h *Host) ForkMachineDir(f Fork) string { return filepath.Join(h.forkPath(f), machineName) }
+// ForkDir returns the folder of a replica that was set aside.
+func (h *Host) ForkDir(f Fork) string { return h.forkPath(f) }
+
+// MachineDirIn takes a replica's folder.
+func MachineDirIn(dir string) string { return filepath.Join(dir, machineName) }
 
 // Forks lists this node's, from memory.
 func (h *Host) Forks() (forks []Fork) {

@@ -21,9 +21,9 @@ func (h *Host) Unsaved(id ID) (records []core.Record, leastApplied uint64, err e
 	return unsavedIn(log), log.LastRecord, nil
 }
 
-// UnsavedInFork is Unsaved for a replica that was set aside.
-func (h *Host) UnsavedInFork(f Fork) ([]core.Record, error) {
-	log, err := wal.Read(h.opts.FS, h.forkPath(f))
+// UnsavedInDir is Unsaved for a replica that was set aside.
+func (h *Host) UnsavedInDir(dir string) ([]core.Record, error) {
+	log, err := wal.Read(h.opts.FS, dir)
 	return unsavedIn(log), err
 }
 

@@ -14,3 +14,5 @@ Every other maker that these name must be removed, or be idle and answer the cen
 **Cost.** Over half of the listed nodes must answer, or half with the lowest. Two makers at once may both refuse. A node that has once tried is awaited at that shard's next loss too. While a node runs `62b2aab3`, the old rule holds.
 
 **Tests.** `TestAShardIsMadeAgainWhileTheLowestNodeIsDown` and `TestOnlyOneOfSeveralNodesMakesAShardAgain` in `internal/cluster`.
+
+**A second reader,** a model, found that the test had been eased: it waited until the node was listed as down. It has its first form again, and the order now goes on to the next node if one cannot be reached.

@@ -6,8 +6,8 @@ Status: fixed. Rank C.
 
 **Cause.** An idle node writes nothing, which counted as writing well. And the three others that must be up could be unwritable too.
 
-**Fix.** An idle node asks the kernel whether it could write. Nodes tell their neighbours when they cannot, and only neighbours that can are counted.
+**Fix.** An idle node opens a file for writing, and writes nothing. `access` was tried first: it did for a remount, but not for an ext4 that had met an error. Nodes tell their neighbours when they cannot, and only neighbours that can are counted.
 
-**Cost.** One `access` a second. A disk that fails writes and does not turn read-only is still noticed only at the next write.
+**Cost.** One `open` a second. A disk that fails writes and does not turn read-only is still noticed only at the next write.
 
 **Test.** `TestIdleNodesStopOnlyWhileThreeOthersCanWrite` in `internal/cluster/member`.
