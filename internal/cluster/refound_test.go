@@ -62,6 +62,7 @@ func TestAShardIsMadeAgainWhileTheLowestNodeIsDown(t *testing.T) {
 		if slices.Contains(lost, lowest) {
 			continue
 		}
+		requireOnly(nodes) // a former replica would be a whole copy
 		via := left[(slices.Index(left, lowest)+1)%len(left)]
 		for _, n := range append(lost, lowest) {
 			n.stop()

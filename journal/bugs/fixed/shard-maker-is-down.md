@@ -15,4 +15,4 @@ Every other maker that these name must be removed, or be idle and answer the cen
 
 **Tests.** `TestAShardIsMadeAgainWhileTheLowestNodeIsDown` and `TestOnlyOneOfSeveralNodesMakesAShardAgain` in `internal/cluster`.
 
-**A second reader,** a model, found that the test had been eased: it waited until the node was listed as down. It has its first form again, and the order now goes on to the next node if one cannot be reached.
+**A second reader,** a model, found that the test had been eased: it waited until the node was listed as down. It has its first form again, but for a wait before the fault until former replicas are gone, and the order now goes on to the next node if one cannot be reached.
