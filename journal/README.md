@@ -431,6 +431,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-boots](bugs/fixed/damaged-release-boots.md) | B | An app booted on damaged files if the damage did not stop it. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
 | [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
+| [discarded-replica-loses-release](bugs/fixed/discarded-replica-loses-release.md) | B | A removed node that came back could delete the release that its fork was going to need. | fixed |
 | [django-migrates-other-settings](bugs/fixed/django-migrates-other-settings.md) | B | Django was migrated under other settings than it was served with. | fixed |
 | [dotenv-misread](bugs/fixed/dotenv-misread.md) | B | A committed `.env` went to production and undid `env set`, and backticks around a value became part of it. | fixed |
 | [dotenv-overrules-mode-files](bugs/fixed/dotenv-overrules-mode-files.md) | B | A value of `.env` still overruled the files that a build prefers. | fixed |
@@ -443,6 +444,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
 | [failed-deploy-replaces-files](bugs/fixed/failed-deploy-replaces-files.md) | B | A failed deploy left its files in a persisted folder. | fixed |
+| [failed-hand-over-boots](bugs/fixed/failed-hand-over-boots.md) | B | A drain beside the restart of the new replica cost an app its memory and its volatile cache. | fixed |
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
@@ -645,6 +647,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
 | [expiry-cut-short](bugs/fixed/expiry-cut-short.md) | C | An expired fork kept its name and domains, and answered 503. | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
+| [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
@@ -736,6 +739,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
 | [unused-extension-bars-import](bugs/fixed/unused-extension-bars-import.md) | C | The empty table of a skipped extension failed an import. | fixed |
 | [unwritable-node-stays-up](bugs/fixed/unwritable-node-stays-up.md) | C | A node whose disk refused writes stayed up, so its stacks stayed on two copies. | fixed |
+| [unwritable-nodes-stop-wrongly](bugs/fixed/unwritable-nodes-stop-wrongly.md) | C | An idle node with a read-only disk stayed up, and three such nodes of four all stopped. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [volume-in-data-missing](bugs/fixed/volume-in-data-missing.md) | C | An image's `VOLUME /data/uploads` was not there. | fixed |
