@@ -76,4 +76,7 @@ c.deploy("a", app(Procfile="web: node s.js", s_js=SERVER), "--idle", "1h", "--me
 assert c.until("a", "/").st == 200
 cut, given_up = crowd(PORT0)
 twins, _ = crowd(twin_port)
-verdict(cut > min(given_up, 2 * twins), f"{cut} downloads were cut, the kernel gave up {given_up}, and the app alone lost {twins}")
+verdict(
+    cut > min(given_up, 2 * twins),
+    f"{cut} downloads were cut, the kernel gave up {given_up}, and the app alone lost {twins}",
+)
