@@ -34,6 +34,7 @@ type program struct {
 	seedsTmp  bool
 	folders   furnish.Job // without its UID
 	pool      string      // see sandbox.Tenant
+	shunned   []uint64    // likewise
 	version   int
 	durable   bool // of a cache
 	offline   bool // its release has outbound traffic off
@@ -120,7 +121,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	uid := in.uid
 	cell, err := network.box.Claim(sandbox.Tenant{
 		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web,
-		ImageRoot: p.imageRoot, AppFolder: p.appDir,
+		ImageRoot: p.imageRoot, AppFolder: p.appDir, ShunnedDevices: p.shunned,
 	})
 	if err != nil {
 		return nil, err

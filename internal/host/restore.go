@@ -60,6 +60,7 @@ func (in *Instance) beginRebuild(name app.Part, sealed SealedPart, wholeWithin t
 	ctx, cancel := context.WithCancel(in.ctx)
 	r := &rebuild{cancel: cancel, gone: make(chan struct{}), done: make(chan struct{}), wholeWithin: wholeWithin}
 	program := in.program(name, sealed.Port)
+	program.shunned = sealed.ShunnedDevices
 	in.spawn(func() {
 		defer close(r.done)
 		r.err = r.run(ctx, in, name, program, sealed)

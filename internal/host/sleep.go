@@ -305,7 +305,10 @@ func (in *Instance) savePart(ctx context.Context, name app.Part, proc *process, 
 		}
 	}
 	failpoint.HitFor(in.spec.ID.Name(), "saved."+string(name))
-	return SealedPart{Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts}, err
+	return SealedPart{
+		Image: ref, Version: proc.version, Port: proc.Port, Platform: proc.frozen.Platform(), TrustsProxy: trusts,
+		ShunnedDevices: proc.frozen.ShunnedDevices(),
+	}, err
 }
 
 // dropSave removes the image of a try that will not be sealed.

@@ -38,6 +38,7 @@ type Frozen struct {
 	usage     *Usage           // may be nil
 	processes []*tracedProcess // parents first
 	platform  uint64           // set by Save
+	shunned   []uint64         // likewise
 
 	jobs     chan func() // run by the tracing thread; nil ends it
 	released chan struct{}

@@ -67,7 +67,7 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if opts.MemoryBytes > 0 && plan.Bytes() > pager.MostCopies*opts.MemoryBytes {
 		return image.Ref{}, unsupported("forks that would take %d MiB with a copy each of the memory that they share", plan.Bytes()>>20)
 	}
-	s.tree.Descriptors.Label = opts.Label
+	s.tree.Descriptors.Label, f.shunned = opts.Label, s.tree.Descriptors.ShunnedDevices
 	metadata, err := s.tree.encode()
 	if err != nil {
 		return image.Ref{}, err
@@ -84,6 +84,9 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 
 // Platform returns what the image of the last Save runs on.
 func (f *Frozen) Platform() uint64 { return f.platform }
+
+// ShunnedDevices returns the numbers that /tmp and /dev/shm must not have where the image of the last Save is restored.
+func (f *Frozen) ShunnedDevices() []uint64 { return f.shunned }
 
 // LabelOf returns the label that an image with this metadata was saved with.
 func LabelOf(metadata []byte) (string, error) {

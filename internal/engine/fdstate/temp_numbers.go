@@ -14,10 +14,12 @@ import (
 
 // A wake's new tmpfs may get the device number of an earlier one, so no inode number that the program knows may
 // pass to another file. A tmpfs counts its files from 1. So a wake makes them in their old order, and uses up the numbers between.
+// A deleted file comes back elsewhere in any case. If its number is high, later wakes shun its device instead.
 // See journal/bugs/fixed/tmp-library-swapped.md.
 const (
-	maxHeldInode   = 1 << 15 // of a file that is open or mapped; it bounds the wake's work
+	maxHeldInode   = 1 << 15 // of a named file that is open or mapped; it bounds the wake's work
 	maxUnheldInode = 1 << 10 // a later file that nothing holds gets a new number
+	maxShunned     = 256     // devices, each of which a sandbox may have to step over
 )
 
 // tempFolderOf returns the one of tempFolders that has the path.
@@ -56,19 +58,37 @@ func (c *capturer) reserveHeldInodes() error {
 		}
 	}
 	folders := c.tempDevices()
+	c.keepEarlierNumbers(folders)
 	for _, f := range files {
-		if folder, isTemp := folders[f.dev]; isTemp && f.inode > maxHeldInode {
+		switch folder, isTemp := folders[f.dev]; {
+		case !isTemp:
+		case f.inode > maxUnheldInode && c.tempPaths[f] == "":
+			if !slices.Contains(c.state.ShunnedDevices, f.dev) {
+				c.state.ShunnedDevices = append(c.state.ShunnedDevices, f.dev)
+			}
+		case f.inode > maxHeldInode:
 			return unsupported("an open or mapped file of %s with over %d files before it", folder, maxHeldInode)
-		} else if isTemp {
+		default:
 			c.state.reserveInode(folder, f.inode)
 		}
 	}
-	if c.tree.Earlier != nil && len(c.state.Objects) > 0 { // a deleted file has come back elsewhere
-		for folder, last := range c.tree.Earlier.LastInodes {
-			c.state.reserveInode(folder, last)
-		}
+	if len(c.state.ShunnedDevices) > maxShunned {
+		return unsupported("deleted temporary files that were held through over %d sleeps", maxShunned)
 	}
 	return nil
+}
+
+// keepEarlierNumbers covers the deleted files that an earlier wake may have brought back elsewhere.
+func (c *capturer) keepEarlierNumbers(folders map[uint64]string) {
+	for id := range c.objects {
+		if c.tree.Earlier != nil && folders[id.dev] == "" {
+			c.state.ShunnedDevices = slices.Clone(c.tree.Earlier.ShunnedDevices)
+			for folder, last := range c.tree.Earlier.LastInodes {
+				c.state.reserveInode(folder, last)
+			}
+			return
+		}
+	}
 }
 
 // usedInodes returns how many numbers the sandbox itself has taken, by folder.

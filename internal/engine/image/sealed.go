@@ -42,6 +42,8 @@ type SealedPart struct {
 	TrustsProxy bool `cbor:"20,keyasint,omitempty" level:"5,optional"`
 	// DataFormat names the format of a DataOnly image's file.
 	DataFormat string `cbor:"51,keyasint,omitempty" level:"5,optional"`
+	// ShunnedDevices are the numbers that the part's temporary folders must not get.
+	ShunnedDevices []uint64 `cbor:"61,keyasint,omitempty" level:"5,optional"`
 	// DataLost says that a clean stop left no file to boot from. Only the session that stopped the part knows it.
 	DataLost bool `cbor:"-"`
 }

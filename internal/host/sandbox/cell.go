@@ -34,6 +34,8 @@ type Tenant struct {
 	ImageRoot string
 	// AppFolder is the node's folder to show read-only at AppDir.
 	AppFolder string
+	// ShunnedDevices are numbers that the temporary folders must not get.
+	ShunnedDevices []uint64
 }
 
 // Cell is the place of one process tree. Its Init has no child yet when it is claimed.
@@ -88,7 +90,7 @@ func (b *Box) Claim(t Tenant) (*Cell, error) {
 }
 
 func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
-	if t.ImageRoot == "" && t.Pool == "" {
+	if t.ImageRoot == "" && t.Pool == "" && len(t.ShunnedDevices) == 0 {
 		select {
 		case cell := <-b.spare[t.ShowLimits]:
 			if cell.view == b.files.current() {
@@ -98,10 +100,10 @@ func (b *Box) takeCell(t Tenant, parent *cgroup) (*Cell, error) {
 		default:
 		}
 	}
-	return b.newCell(t.ImageRoot, t.ShowLimits, parent)
+	return b.newCell(t, parent)
 }
 
-func (b *Box) newCell(imageRoot string, showsLimits bool, parent *cgroup) (*Cell, error) {
+func (b *Box) newCell(t Tenant, parent *cgroup) (*Cell, error) {
 	c := &Cell{files: &b.files, covers: map[string]*view{}}
 	err := stub.OnOwnThread(func() (err error) {
 		opts := stub.Options{Seccomp: b.factory.filter}
@@ -113,10 +115,10 @@ func (b *Box) newCell(imageRoot string, showsLimits bool, parent *cgroup) (*Cell
 			return err
 		}
 		defer join.close()
-		if err := b.enterNamespaces(c, imageRoot); err != nil {
+		if err := b.enterNamespaces(c, t.ImageRoot); err != nil {
 			return err
 		}
-		if err := c.mountOwnFiles(imageRoot != ""); err != nil {
+		if err := c.mountOwnFiles(t.ImageRoot != "", t.ShunnedDevices); err != nil {
 			return err
 		}
 		c.Init, err = join.during(func() (*stub.Init, error) { return stub.Start(opts) })
@@ -125,7 +127,7 @@ func (b *Box) newCell(imageRoot string, showsLimits bool, parent *cgroup) (*Cell
 	if err == nil {
 		err = errors.Join(c.putFirstInLine(), c.endAtMemoryKill())
 	}
-	if err == nil && showsLimits {
+	if err == nil && t.ShowLimits {
 		err = c.showLimits()
 	}
 	if err != nil {
@@ -170,10 +172,10 @@ func (b *Box) enterImage(c *Cell, dir string) error {
 }
 
 // mountOwnFiles gives the calling thread's mount namespace what no two cells share.
-func (c *Cell) mountOwnFiles(ownRoot bool) error {
+func (c *Cell) mountOwnFiles(ownRoot bool, shunned []uint64) error {
 	unix.Umask(0o022)
 	r := &root{}
-	r.do("mount the temporary folders", r.mountScratch)
+	r.do("mount the temporary folders", func() error { return r.mountScratch(shunned) })
 	c.passwd, c.group = r.coverEtc()
 	r.do("open "+etcDir, func() (err error) {
 		c.etc, err = openHandle(etcDir, unix.O_PATH)

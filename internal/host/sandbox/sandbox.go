@@ -253,7 +253,7 @@ func (f *Factory) newBox(cells int) (*Box, error) {
 	box.files.views, box.files.releases = []*view{first}, map[*Cell]*release{}
 	for i := range cells {
 		isForApp := i == 0
-		cell, err := box.newCell("", isForApp, box.cgroup)
+		cell, err := box.newCell(Tenant{ShowLimits: isForApp}, box.cgroup)
 		if err != nil {
 			box.Close()
 			return nil, err

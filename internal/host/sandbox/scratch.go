@@ -3,14 +3,15 @@ package sandbox
 import (
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 )
 
 // mountScratch gives /tmp an even device number and /dev/shm an odd one. Both count their inodes from 1, so if
-// a wake gave one the number that the other had, a program would take one file for another.
-func (r *root) mountScratch() error {
+// a wake gave one the number that the other had, a program would take one file for another. Neither gets a shunned number.
+func (r *root) mountScratch(shunned []uint64) error {
 	for byParity := map[uint32]string{0: TempDir, 1: "/dev/shm"}; len(byParity) > 0; {
 		mount, err := newScratch(1 << 30)
 		if err != nil {
@@ -21,7 +22,7 @@ func (r *root) mountScratch() error {
 		if err := unix.Fstat(mount, &st); err != nil {
 			return err
 		}
-		if parity := unix.Minor(st.Dev) % 2; byParity[parity] != "" {
+		if parity := unix.Minor(st.Dev) % 2; byParity[parity] != "" && !slices.Contains(shunned, st.Dev) {
 			if err := r.attach(mount, byParity[parity]); err != nil {
 				return err
 			}

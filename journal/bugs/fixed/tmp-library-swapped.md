@@ -17,6 +17,6 @@ Status: fixed. Rank B.
 | Keep every file's number | An app that makes a file for each request would pay for all of them at each wake. Files that nothing holds keep theirs only up to 1,024 |
 | One tmpfs for both folders | They would share their limits |
 
-**Cost.** Two system calls at a wake for each number that is used up. Past 32,768 the app sleeps by a clean stop. A sandbox may make a tmpfs or two in vain.
+**Cost.** Two system calls at a wake for each number that is used up. Past 32,768 the app sleeps by a clean stop. [Deleted files no longer cost either](../open/temp-files-spoil-wakes.md). A sandbox may make a tmpfs or two in vain.
 
 **Tests.** `TestStateSurvivesSleeps` (`inode_numbers_pass_to_no_other_file`), `TestTheTemporaryFoldersNeverGetEachOthersDeviceNumber`.
