@@ -3,8 +3,10 @@
 package errand
 
 import (
+	"maps"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -77,8 +79,11 @@ func (t Target) resolve(location string) (next Target, isWithin bool) {
 	return next, strings.EqualFold(to.Hostname(), from.Hostname()) || strings.TrimSuffix(to.Path, "/") == strings.TrimSuffix(from.Path, "/")
 }
 
-// IsFormOf reports whether t has the other's path, but for a final slash or a prefix such as a language's.
+var languagePrefix = regexp.MustCompile(`(?i)^/[a-z]{2}([_-][a-z0-9]{2,4}){0,2}$`)
+
+// IsFormOf reports whether t has the other's path and query, but for a final slash or a language's prefix.
 func (t Target) IsFormOf(other Target) bool {
-	own, asked := strings.TrimSuffix(t.url().Path, "/"), strings.TrimSuffix(other.url().Path, "/")
-	return own == asked || asked != "" && strings.HasSuffix(own, asked)
+	own, asked := t.url(), other.url()
+	prefix, hasPath := strings.CutSuffix(strings.TrimSuffix(own.Path, "/"), strings.TrimSuffix(asked.Path, "/"))
+	return hasPath && (prefix == "" || languagePrefix.MatchString(prefix)) && maps.EqualFunc(own.Query(), asked.Query(), slices.Equal)
 }

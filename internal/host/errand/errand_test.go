@@ -49,3 +49,17 @@ func FuzzALocationCannotBreakTheRequest(f *testing.F) {
 		require.Regexp(t, `^(https)?:[^ \r\n/]*/[^ \r\n]*$`, asked[len(asked)-1])
 	})
 }
+
+func TestOnlyASlashOrALanguageLeavesATargetTheSame(t *testing.T) {
+	for paths, want := range map[[2]string]bool{
+		{"/", "/en"}:                              true,
+		{"/job?a=1&b=2", "/pt-BR/job/?b=2&a=1"}:   true,
+		{"/", "/login"}:                           false,
+		{"/cron/daily", "/login/%2Fcron%2Fdaily"}: false,
+		{"/job", "/sso/job"}:                      false,
+		{"/?action=cron", "/?action=login"}:       false,
+		{"/job", "/job?login"}:                    false,
+	} {
+		require.Equal(t, want, Target{Path: paths[1]}.IsFormOf(Target{Path: paths[0]}), paths)
+	}
+}

@@ -8,8 +8,9 @@ Status: fixed. Rank B.
 
 **Cause.** The node guessed from the last page's path, query and form whether it was a login, and took anything else for success.
 
-**Fix.** The guess is gone. Only an answer at the call's own path counts; a final slash or a prefix may have been added.
+**Fix.** The guess is gone. Only an answer at the call's own path and query counts; a final slash or a two-letter language may have been added.
+The first fix took any prefix, none for `/`, and any query. A tester showed that `/login/%2Fcron%2Fdaily` and `?action=login` then passed, and that `/` failed at `/en`.
 
 **Cost.** A job that redirects once it is done is reported as failed, with a text that says that the node cannot tell. No call is repeated.
 
-**Test.** `TestACallThatIsSentAwayToTheFrontPageHasFailed`. In `TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer` the redirect to `/done` now fails.
+**Tests.** `TestOnlyASlashOrALanguageLeavesATargetTheSame` and `TestACallThatIsSentAwayToTheFrontPageHasFailed`. In `TestACallCountsOnlyIfItsRedirectsEndAtAnAnswer` the redirect to `/done` now fails.
