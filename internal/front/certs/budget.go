@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/caddyserver/certmagic"
 	"github.com/fxamacker/cbor/v2"
+	"github.com/mholt/acmez/v3/acme"
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/wait"
@@ -42,7 +44,8 @@ type outcome uint8
 const (
 	underWay outcome = iota
 	succeeded
-	failed
+	failed   // by the issuer's verdict
+	unjudged // for want of one, as in its outage, which counts only within the app
 )
 
 type attempt struct {
@@ -78,10 +81,18 @@ func (b *budget) after(first eventHandler) eventHandler {
 		case "cert_obtained":
 			return b.settle(ctx, host, succeeded)
 		case "cert_failed":
-			return b.settle(ctx, host, failed)
+			cause, _ := data["error"].(error)
+			return b.settle(ctx, host, outcomeOf(cause))
 		}
 		return nil
 	}
+}
+
+func outcomeOf(failure error) outcome {
+	if verdict, ok := errors.AsType[acme.Problem](failure); ok && verdict.Status < http.StatusInternalServerError {
+		return failed
+	}
+	return unjudged
 }
 
 func (b *budget) spend(ctx context.Context, host string, isRenewal bool) error {

@@ -3,10 +3,12 @@ package certs
 import (
 	"context"
 	"fmt"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/mholt/acmez/v3/acme"
 	"github.com/stretchr/testify/require"
 )
 
@@ -78,4 +80,22 @@ func TestFailingAppsLeaveOrdersForOthers(t *testing.T) {
 		time.Sleep(attemptsWindow)
 		require.NoError(t, try("a0.test", succeeded))
 	})
+}
+
+func TestAnOutageOfTheIssuerIsNotHeldAgainstTheCluster(t *testing.T) {
+	for _, c := range []struct{ cause, want error }{
+		{syscall.ECONNREFUSED, nil},
+		{acme.Problem{Status: 503}, nil},
+		{acme.Problem{Status: 403}, errBudgetSpent},
+	} {
+		withBudget(t, func(b *budget, try func(string, outcome) error) {
+			emit := b.after(func(context.Context, string, map[string]any) error { return nil })
+			for i := range maxFailures {
+				event := map[string]any{"identifier": fmt.Sprintf("%c%d.test", 'a'+i%26, i), "error": fmt.Errorf("order: %w", c.cause)}
+				require.NoError(t, emit(t.Context(), "cert_obtaining", event))
+				require.NoError(t, emit(t.Context(), "cert_failed", event))
+			}
+			require.ErrorIs(t, try("a0.test", succeeded), c.want)
+		})
+	}
 }
