@@ -135,8 +135,8 @@ func (p *Pass) Context() context.Context { return p.user.ctx }
 // InTouch ends once the other replicas have been silent for longer than a request should wait.
 func (p *Pass) InTouch() context.Context { return p.session.Tenure().InTouch() }
 
-// HeldUp returns how long the stack has waited for its pages and for slow commits. Only its growth has a meaning.
-func (p *Pass) HeldUp() time.Duration { return p.session.faultTime() + p.session.Tenure().Delayed() }
+// HeldUp returns how long the stack has waited for its pages. Only its growth has a meaning.
+func (p *Pass) HeldUp() time.Duration { return p.session.faultTime() }
 
 // Wake returns the values of the Tidewell-Wake and Server-Timing headers, which
 // are empty if the stack had answered before, and no part came up since the pass was asked for. It also returns when the part came up.

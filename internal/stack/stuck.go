@@ -15,12 +15,15 @@ const (
 	hangLooks = 7
 	// lastLooks end any wait for the disk, also one that may have a harmless cause.
 	lastLooks = 12
+	// bulkBytes between two looks show that commits are slow for their size, as those of an import are.
+	bulkBytes = 1 << 20
 )
 
 // kernelWatch is what watchKernel keeps between its looks.
 type kernelWatch struct {
 	looks   map[sandbox.Blockage]int
 	written uint64
+	bytes   int64
 	stalled time.Duration
 	// The looks in a row at which /data had committed nothing, and at which commits had been slow.
 	quiet, slow int
@@ -35,14 +38,14 @@ func (s *session) watchKernel(inUse bool) {
 	w := &s.kernel
 	earlier, longest, lasting := w.looks, 0, 0
 	w.looks = map[sandbox.Blockage]int{}
-	written, stalled := s.State().DataWritten, s.Tenure().Stalled()
+	written, bytes, stalled := s.State().DataWritten, s.Tenure().CommittedBytes(), s.Tenure().Stalled()
 	if w.quiet++; written != w.written { // a thread may wait its turn behind a long sync
 		w.quiet = 1
 	}
-	if w.slow++; stalled-w.stalled < life.KernelGap*3/4 {
+	if w.slow++; stalled-w.stalled < life.KernelGap*3/4 || bytes-w.bytes >= bulkBytes {
 		w.slow = 0
 	}
-	w.written, w.stalled = written, stalled
+	w.written, w.bytes, w.stalled = written, bytes, stalled
 	if instance := s.Running(); instance != nil && inUse {
 		for _, b := range instance.Blockages() {
 			w.looks[b] = earlier[b] + 1

@@ -27,7 +27,7 @@ The machine had a load of 100 to 500 on 32 cores, so no time here means much.
 | [A stop cuts a deploy that it relays](../bugs/fixed/stop-cuts-relayed-deploy.md) | Fixed |
 | [A deploy refuses all behind one slow request](../bugs/fixed/deploy-waits-behind-slow-request.md) | Fixed, up to a limit |
 | An app that was never started is [booted ahead](../design/booting-ahead.md) if a crash finds it open after a command | Fixed, unless an earlier version has run |
-| [A stalled disk looks like an overload](../bugs/fixed/stalled-disk-looks-like-overload.md) | Open |
+| [A stalled disk looks like an overload](../bugs/open/stalled-disk-looks-like-overload.md) | Open |
 | A home of `193cba1` passes the entry's `Expect: 100-continue` on to the app | Left. It lasts only for an upgrade, and Node's server took it well |
 
 ## What held

@@ -16,7 +16,7 @@ var bugs = []bug{
 	{"images/throttled_crowd.py", "throttled-crowd-cannot-sleep.md", timed},
 	{"load/pool_keeps_growing.py", "pool-grows.md", racy},
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", quick},
-	{"load/stalled_disk_refuses.py", "../fixed/stalled-disk-looks-like-overload.md", fixed},
+	{"load/stalled_disk_refuses.py", "stalled-disk-looks-like-overload.md", slow},
 	{"load/starved_entry_refuses_late.py", "late-refusals.md", timed},
 	{"load/starved_home_boots.py", "starved-node-boots.md", timed},
 	{"load/storm_misses_target.py", "wake-target-missed.md", timed},

@@ -94,7 +94,8 @@ func (t *Ticket) Wait(ctx context.Context) error {
 	}
 }
 
-// HeldUp says, before the ticket's end, how long the app has meanwhile waited for the platform, as for its pages or its disk.
+// HeldUp says, before the ticket's end, how long the app has meanwhile waited for the platform, as for its pages.
+// That excuses no queue that its clients leave.
 func (t *Ticket) HeldUp(waited time.Duration) {
 	if t != nil {
 		took := t.line.now().Sub(t.since)
@@ -108,12 +109,12 @@ func (t *Ticket) Answered() {
 		took := now.Sub(t.since)
 		l.inside.Remove(t.place)
 		l.answers[0]++
+		if !t.overtaken {
+			l.record.note(now, took)
+		}
 		if t.excused && l.limit == nil {
 			clear(l.onsets[:])
 			return
-		}
-		if !t.overtaken {
-			l.record.note(now, took)
 		}
 		l.dropOvertaken(t.since)
 		if l.limit != nil && l.limit.isRefutedBy(t.since, took) {
@@ -179,9 +180,7 @@ func (t *Ticket) Abandoned() {
 			l.limit.abandoned(now, now.Sub(t.since))
 			return
 		}
-		if l.inside.Remove(t.place); t.excused {
-			return
-		}
+		l.inside.Remove(t.place)
 		if perSecond := l.record.abandoned(now, now.Sub(t.since)); perSecond > 0 {
 			l.setLimit(now, perSecond)
 		}

@@ -45,7 +45,7 @@ func TestAnOverloadedAppGetsOnlyTheRequestsThatAreNotRefused(t *testing.T) {
 	}
 }
 
-func TestAQueueBehindThePlatformsPagesOrDiskIsNoOverload(t *testing.T) {
+func TestAQueueBehindThePlatformsPagesIsNoOverload(t *testing.T) {
 	t.Parallel()
 	const work = 50 * time.Millisecond
 	for name, atTheDoor := range map[string]bool{"in the app": false, "at the door": true} {

@@ -1,10 +1,13 @@
 package sim_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack"
 )
 
@@ -65,7 +68,34 @@ func TestAStackBehindSlowDisksCountsAsHungUntilTheyRecover(t *testing.T) {
 			return pass.IsHung()
 		}
 		if hangsAfter(45*time.Second, 150*time.Millisecond) || hangsAfter(20*time.Second, time.Second) || !hangsAfter(25*time.Second, time.Second) || hangsAfter(10*time.Second, 0) {
-			l.Failf("after %v of slow commits, hung is %v", pass.HeldUp(), pass.IsHung())
+			l.Failf("hung is %v", pass.IsHung())
+		}
+	})
+}
+
+func TestAnImportThatMovesOnSlowDisksIsNoHang(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.DB})
+		if err != nil {
+			l.Failf("admit: %v", err)
+			return
+		}
+		defer pass.Done()
+		conn, _ := pass.Dial(home.Ctx)
+		db, item := conn.(*part), l.newItem()
+		row := rowBatch(len(db.rows), item)
+		rewrites := slices.Concat(row, bytes.Repeat(row[1:], 1<<20/len(row)))
+		err = db.addRow(item)
+		for node := range peer.ID(3) {
+			l.Node(node + 1).SlowSyncs(time.Second)
+			defer l.Node(node + 1).SlowSyncs(0)
+		}
+		for began := time.Now(); err == nil && time.Since(began) < 45*time.Second; {
+			err = <-db.mount.log.Append(rewrites)
+		}
+		if err != nil || pass.IsHung() {
+			l.Failf("hung: %v, error: %v", pass.IsHung(), err)
 		}
 	})
 }

@@ -142,6 +142,7 @@ func (t *Tenure) conclude(oldest *pending, proposal *group.Proposal) {
 		t.pending[0] = nil
 		t.pending = t.pending[1:]
 		t.mu.Unlock()
+		t.delays.committedBytes.Add(int64(len(oldest.encoded)))
 		oldest.done <- nil
 	case verdict == Fenced:
 		t.end(ErrFenced)

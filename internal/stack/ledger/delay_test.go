@@ -13,14 +13,14 @@ func TestOnlySlowCommitsCountAsDelay(t *testing.T) {
 		var tenure Tenure
 		for range 1000 {
 			tenure.delays.next(true)
-			time.Sleep(slowCommit / 10)
+			time.Sleep(stalledCommit / 10)
 		}
-		require.Zero(t, tenure.Delayed(), "the log is only busy")
+		require.Zero(t, tenure.Stalled(), "the log is only busy")
 		tenure.delays.next(true)
 		time.Sleep(time.Second)
-		require.Equal(t, time.Second, tenure.Delayed())
+		require.Equal(t, time.Second, tenure.Stalled())
 		tenure.delays.next(false)
 		time.Sleep(time.Hour)
-		require.Equal(t, time.Second, tenure.Delayed())
+		require.Equal(t, time.Second, tenure.Stalled())
 	})
 }

@@ -1,0 +1,22 @@
+# When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too.
+
+Status: partly fixed. Rank C.
+
+**How it showed.** Once, at a load of 100 to 150, `TestChoresHoldBesideFullAndDamagedDisks` broke `undisturbed` with 77 failed calls. Those that were shown were 503s of one stack, each after 0.5 s. Its record was not kept.
+
+**Cause.** Of the refusals that this load can meet, only the [overload limit's](../../../docs/proxy.md#overload) take 0.5 s. A later run, with other faults, showed 45 such refusals of its busiest stack, with that reason in the nodes' logs.
+Its writes had been waiting for over 10 s, at a time when those of a second cluster on the same machine did too. The limit sees a queue that grows, and cannot tell whose it is.
+`front/line` did not change with the life cycle.
+
+The same went for the pages of an app that had just woken: [on the fleet](../../runs/whole-fleet.md) that limit was the commonest reason for refusing the requests that followed a wake.
+
+**Fixed for pages.** A stack adds up its waits for pages. If those and its admission make a quarter of a request's time, its answer sets no limit. Clients who leave still do.
+
+**Tried for disks, and undone.** Commits of over 100 ms were excused in the same way. But that wait is the stack's, and nothing says which requests share it. A tester, a model, overloaded an app that synced a file in the background,
+on a disk that stalled 0.2 s in every 0.5 s. No limit was set: it answered 0 requests in 10 s instead of 197, and a lone one afterwards took 57 s. A higher share than a quarter would not help, since commits to far replicas can fill all the time.
+A wait for pages ends with the image; one for commits need never end.
+
+**Not checked.** No storm was run again, so the wait for pages has only the proxy's test. Reads of files are not counted.
+
+**Tests.** `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`, which is expected to fail. It freezes the replicas' file system for one second after another, beside ten writes a second. In two runs 49 and 50 of 50 requests that need no disk were refused.
+The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.
