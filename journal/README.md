@@ -231,6 +231,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, or if a generated column or an ambiguous name needs a search path that only its sessions set. | partly fixed |
 | [some-programs-get-no-image](bugs/open/some-programs-get-no-image.md) | C | A program that stays in a large blocking write, or that like Deno keeps SQLite open in `/tmp`, loses its memory at each sleep. | open |
 | [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. | partly fixed |
+| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | partly fixed |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
 | [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
@@ -662,6 +663,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
+| [issuer-outage-locks-out](bugs/fixed/issuer-outage-locks-out.md) | C | A short outage of the certificate issuer denied apps their certificates for three hours. | fixed |
 | [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [killed-node-leaves-mount](bugs/fixed/killed-node-leaves-mount.md) | C | A node that was killed in a wake could leave a dead mount. | fixed |
@@ -676,6 +678,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
 | [node-command-refuses-database](bugs/fixed/node-command-refuses-database.md) | C | With `sslmode=require`, Node's driver failed in a `release:` line and in `run`. | fixed |
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
@@ -719,7 +722,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-poller-job-left](bugs/fixed/slow-poller-job-left.md) | C | An app fell asleep over a due job if its Sidekiq polled less than once a minute. | fixed |
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
-| [stalled-disk-looks-like-overload](bugs/fixed/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stalled for seconds, its requests were refused as an overload, those that need no disk too. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
 | [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
