@@ -45,6 +45,34 @@ func TestADownloadFromTheArchiveEndsBeforeTheDiskIsFull(t *testing.T) {
 	require.False(t, logged(c.Nodes[0], "no space left"))
 }
 
+// runAndArchive returns the newest point, which is all that an upload can take, once the archive has it.
+func runAndArchive(t *testing.T, c *harness.Cluster, command ...string) (newest uint64) {
+	c.Tidewell(append([]string{"run", "shop"}, command...)...)
+	c.Sleep("shop")
+	history, err := c.API(c.Live()).History(c.Context(), "shop")
+	require.NoError(t, err)
+	for _, point := range history.Points {
+		newest = max(newest, point.ID)
+	}
+	c.Eventually("it is archived", func() bool { return c.Status("shop").Archive.Point >= newest })
+	return newest
+}
+
+func leaveFree(t *testing.T, dir string, bytes int64) {
+	var disk unix.Statfs_t
+	require.NoError(t, unix.Statfs(dir, &disk))
+	run(t, "fallocate", "-l", fmt.Sprint(int64(disk.Bavail)*disk.Bsize-bytes), fmt.Sprint(dir, "/filler", bytes))
+}
+
+func awaitRefusedMark(c *harness.Cluster) {
+	marks := 0
+	c.Eventually("a mark is refused", func() bool {
+		marks++
+		out, err := c.Command("mark", "shop", fmt.Sprint("probe", marks)).CombinedOutput()
+		return err != nil && strings.Contains(string(out), "takes no new point")
+	})
+}
+
 func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 	t.Parallel()
 	opts := loneArchivingNode(t)
@@ -52,37 +80,16 @@ func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 	n := c.Nodes[0]
 	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
 	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
-	// write returns the newest point, which is all that an upload can take, once the archive has it.
-	write := func(name string) (newest uint64) {
-		c.Tidewell("run", "shop", "touch", "/data/"+name)
-		c.Sleep("shop")
-		history, err := c.API(n).History(c.Context(), "shop")
-		require.NoError(t, err)
-		for _, point := range history.Points {
-			newest = max(newest, point.ID)
-		}
-		c.Eventually("it is archived", func() bool { return c.Status("shop").Archive.Point >= newest })
-		return newest
-	}
+	write := func(name string) uint64 { return runAndArchive(t, c, "touch", "/data/"+name) }
 	first, withRoom := write("a"), write("b")
 	require.Greater(t, withRoom, first)
 
-	leave := func(bytes int64) {
-		var disk unix.Statfs_t
-		require.NoError(t, unix.Statfs(n.Dir, &disk))
-		run(t, "fallocate", "-l", fmt.Sprint(int64(disk.Bavail)*disk.Bsize-bytes), fmt.Sprint(n.Dir, "/filler", bytes))
-	}
-	leave(160 << 20)
-	marks := 0
-	c.Eventually("a mark is refused", func() bool {
-		marks++
-		out, err := c.Command("mark", "shop", fmt.Sprint("probe", marks)).CombinedOutput()
-		return err != nil && strings.Contains(string(out), "takes no new point")
-	})
+	leaveFree(t, n.Dir, 160<<20)
+	awaitRefusedMark(c)
 	before, after := write("c"), write("d")
 	require.Greater(t, after, before)
 
-	leave(80 << 20)
+	leaveFree(t, n.Dir, 80<<20)
 	last := write("e")
 	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, last, after) })
 

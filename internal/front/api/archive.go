@@ -105,11 +105,13 @@ func (a *API) restoreTokens(w http.ResponseWriter, r *http.Request) error {
 	for id := range granted {
 		ended[id.Name()] = retired.HasEnded(id)
 	}
-	outcome, err := a.tokens().Import(ctx, lineage.Name, roster.Tokens, func(name string) (token.Owner, error) {
+	outcome, err := a.tokens().Import(ctx, lineage.Name, roster.Tokens, func(name string, reached app.ID) (token.Owner, error) {
 		here, err := a.holderOf(ctx, name)
 		switch {
 		case here.ID == "" && ended[name]:
 			return token.Gone, err
+		case reached != "" && !granted[reached]:
+			return token.Stranger, err
 		case err != nil, here.ID == "", granted[here.ID], granted[here.origin] && here.origin.Name() == name:
 			return token.OwnOrFree, err
 		case a.summaries(ctx, []directory.App{here.App})[here.ID].Version == 0:
@@ -117,6 +119,12 @@ func (a *API) restoreTokens(w http.ResponseWriter, r *http.Request) error {
 		}
 		return token.Stranger, nil
 	})
+	if err == nil {
+		err = a.tokens().Rebind(ctx, roster.Tokens, func(reached app.ID) (directory.App, bool, error) {
+			here, err := a.holderOf(ctx, reached.Name())
+			return here.App, (here.ID == reached || here.origin == reached) && !retired.HasEnded(reached) && !roster.Destroyed[reached], err
+		})
+	}
 	return Answer(w, outcome, err)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 )
 
@@ -41,7 +42,7 @@ func (s Store) Export(ctx context.Context, gaps *directory.Gaps) (exported [][]b
 			unread = append(unread, entry.Key)
 			return failure
 		}
-		found.Ended = map[string]uint64{}
+		found.Ended, found.Reached = map[string]uint64{}, map[string]app.ID{}
 		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
 			holder, err := s.Directory.Lookup(ctx, name)
 			if errors.Is(err, directory.ErrNotFound) {
@@ -52,8 +53,11 @@ func (s Store) Export(ctx context.Context, gaps *directory.Gaps) (exported [][]b
 				found.Ended[name] = found.Grant.Tenures[name]
 				return true
 			}
-			failure = errors.Join(failure, err)
-			return holder.Tenure != found.Grant.Tenures[name]
+			if failure = errors.Join(failure, err); holder.Tenure != found.Grant.Tenures[name] {
+				return true
+			}
+			found.Reached[name] = holder.ID
+			return false
 		})
 		found.Grant.Tenures = nil
 		value, err := cbor.Marshal(found)
@@ -109,6 +113,9 @@ const (
 	Gone
 )
 
+// OwnerOf takes a name and, if that is known, the stack that the token covered under it.
+type OwnerOf func(name string, reached app.ID) (Owner, error)
+
 // Imported names the tokens that Import has stored, and those that it has left out.
 type Imported struct {
 	Restored []string `json:"restored,omitempty"`
@@ -119,7 +126,7 @@ type Imported struct {
 
 // Import stores the exported tokens whose names are free, without the apps that are now a stranger's. One that was revoked here stays so.
 // From names the cluster that has exported them.
-func (s Store) Import(ctx context.Context, from string, exported [][]byte, ownerOf func(name string) (Owner, error)) (outcome Imported, _ error) {
+func (s Store) Import(ctx context.Context, from string, exported [][]byte, ownerOf OwnerOf) (outcome Imported, _ error) {
 	// A revocation leaves its note and then deletes, so in this order one of the two reads shows the token.
 	present, err := s.List(ctx, nil)
 	if err != nil {
@@ -155,12 +162,12 @@ func (s Store) Import(ctx context.Context, from string, exported [][]byte, owner
 
 var errUndecided = errors.New("an app of the token has no release yet")
 
-func (s Store) importOne(ctx context.Context, from string, found stored, ownerOf func(name string) (Owner, error)) error {
+func (s Store) importOne(ctx context.Context, from string, found stored, ownerOf OwnerOf) error {
 	var own []string
 	ended := map[string]uint64{}
 	maps.Copy(ended, found.Ended)
 	for _, name := range found.Grant.Apps {
-		switch owner, err := ownerOf(name); {
+		switch owner, err := ownerOf(name, found.Reached[name]); {
 		case err != nil:
 			return err
 		case owner == Undecided:

@@ -63,6 +63,8 @@ type stored struct {
 	Follows []string `cbor:"3,keyasint,omitempty"`
 	// Ended has, in an export, the tenures of the names whose apps were destroyed. Grant.Apps lacks those.
 	Ended map[string]uint64 `cbor:"4,keyasint,omitempty"`
+	// Reached has, in an export, the stack that the token was last seen to cover under each name.
+	Reached map[string]app.ID `cbor:"5,keyasint,omitempty"`
 }
 
 // Store is the cluster's tokens.

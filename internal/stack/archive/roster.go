@@ -120,6 +120,9 @@ func (r *Roster) inheritTokens(last Roster, retired directory.Retirements, outda
 			return err
 		}
 	}
+	if err := token.KeepReached(last.Tokens, r.Tokens, func(id app.ID) bool { return r.Apps[id] || r.Lost[id] }); err != nil {
+		return err
+	}
 	lost, err := token.Lost(last.Tokens, r.Tokens, retired)
 	maps.DeleteFunc(lost, func(name string, _ []byte) bool {
 		return !allNoted && !r.Unread.Has(directory.TokenKeyPrefix+name) && !slices.Contains(last.LostTokens, name)

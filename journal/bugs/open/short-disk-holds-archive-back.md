@@ -14,7 +14,9 @@ Status: partly fixed. Rank A.
 A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
 
 **Tried, and taken back.** Below that floor a point was made at each sleep, and dropped before the next mount. The write was archived. But each wake then caused a whole upload, whose descent nothing proves: five empty commands left five more copies as "another history", which is never deleted. That needs a record of descent that outlasts the points.
+[There is one now](../fixed/own-past-as-another-history.md), but the attempt was not repeated: each wake would still upload the whole app.
+Above the floor that record has cured the same pile-up. Without it, three overwrites of 70 MiB on a short disk left three other histories, and with it none.
 
-**Cost.** An app that overwrites more than that room in a minute is uploaded whole each time. One that overwrites the disk's whole spare room within the 2 s between two looks gets `ENOSPC` until the next.
+**Cost.** An app that overwrites more than that room in a minute is uploaded whole each time, and each copy stays for a day. One that overwrites the disk's whole spare room within the 2 s between two looks gets `ENOSPC` until the next.
 
-**Tests.** `TestWhatAShortDiskStillTakesIsArchived` in `test/faults`, whose assertion at 80 MiB is expected to fail, and `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
+**Tests.** `TestWhatAShortDiskStillTakesIsArchived` in `test/faults`, whose assertion at 80 MiB is expected to fail, `TestWholeUploadsFromAShortDiskAreOneHistory` there, with the tag `long`, and `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
