@@ -305,6 +305,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lone-voter-condemned](bugs/fixed/lone-voter-condemned.md) | A | A lone node gave up its replica for the empty one of a node that had just joined. | fixed |
 | [long-deploy-loses-files](bugs/fixed/long-deploy-loses-files.md) | A | A deploy whose release command takes over an hour loses its files on every replica. | fixed |
 | [lost-link-restores-earlier-point](bugs/fixed/lost-link-restores-earlier-point.md) | A | The loss of an app's newest link passed as an earlier point | fixed |
+| [lost-token-covers-next-owner](bugs/fixed/lost-token-covers-next-owner.md) | A | A token that was lost with its app came back covering the name's next owner. | fixed |
 | [marks-go-unreported](bugs/fixed/marks-go-unreported.md) | A | The bounds on number dropped marks and ways back before automatic points, and said nothing | fixed |
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
@@ -731,6 +732,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stopping-node-blames-directory](bugs/fixed/stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | fixed |
 | [stopping-node-says-canceled](bugs/fixed/stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | fixed |
 | [supervisor-uses-apps-variables](bugs/fixed/supervisor-uses-apps-variables.md) | C | The workers' supervisor depended on the app's `PATH`, and overwrote some of its variables | fixed |
+| [surviving-token-loses-restored-app](bugs/fixed/surviving-token-loses-restored-app.md) | C | A token that outlasted its app's loss did not cover the restored app. | fixed |
 | [takeover-loses-device](bugs/fixed/takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data`. | fixed |
 | [traffic-takes-high-ports](bugs/fixed/traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | fixed |
 | [trap-caught-another-stack](bugs/fixed/trap-caught-another-stack.md) | C | The double activation test held a stack at the wrong step | closed |
