@@ -19,6 +19,7 @@ func TestWritableFolders(t *testing.T) {
 		"lasting":   persistedFilesLast,
 		"changing":  noChangeOfTheListLosesAFile,
 		"following": eachReleaseSeesItsOwnFiles,
+		"held":      aFileThatIsOpenForWritingLosesNoWrite,
 		"stopped":   aBrokenReleaseDoesNotReplaceAStoppedOne,
 	})
 }
@@ -91,6 +92,26 @@ func eachReleaseSeesItsOwnFiles(t *testing.T, c *harness.Cluster, name string) {
 	require.NoError(t, deploy.Wait())
 	require.Equal(t, []string{"prices"}, strings.Fields(listed))
 	require.Equal(t, "second", c.GetPatiently(c.Live(), name, "/").Body)
+}
+
+func aFileThatIsOpenForWritingLosesNoWrite(t *testing.T, c *harness.Cluster, name string) {
+	// The app holds its file open from its start, and leaves a mark if the name ever leads elsewhere.
+	const source = `const fs = require("fs"), held = fs.openSync("content/db", "a")
+setInterval(() => fs.statSync("content/db", {throwIfNoEntry: false})?.ino == fs.fstatSync(held).ino || fs.writeFileSync("/data/displaced", ""), 10)
+require("http").createServer((request, response) => {
+	if (request.url == "/write") fs.writeSync(held, "+row"), fs.fsyncSync(held)
+	response.end(fs.readFileSync("content/db"))
+}).listen(process.env.PORT)`
+	release := func(db, migrate string) string {
+		return siteFolder(t, map[string]string{"Procfile": "web: node site.js\nrelease: " + migrate, "content/db": db, "site.js": source})
+	}
+	c.Deploy(name, release("first", "true"), "--persist", "content", "--overlap", "--idle", "10m")
+	c.Deploy(name, release("second", "sleep 1"))
+	require.Contains(t, c.Refused("deploy", name, release("failed", "sleep 1; false")), "release command")
+	require.Equal(t, "second+row", c.GetPatiently(c.Live(), name, "/write").Body)
+	c.Deploy(name, release("third", "true"))
+	require.Equal(t, "second+row", c.GetPatiently(c.Live(), name, "/").Body)
+	require.NotContains(t, inData(c, name, "ls /data"), "displaced")
 }
 
 func aBrokenReleaseDoesNotReplaceAStoppedOne(t *testing.T, c *harness.Cluster, name string) {

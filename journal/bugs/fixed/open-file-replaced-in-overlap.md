@@ -10,6 +10,6 @@ A write that the old version synced and confirmed during the `release:` line was
 **Fix.** A file that is open for writing counts as changed, and stays the app's. Linux tells by refusing a read lease. Each file is also looked at again just before it is replaced.
 Setting all files aside in an overlap would be simpler, but such an app would never get a newer file.
 
-**Left.** A file that is opened in the instant between that look and the rename is still replaced.
+**Later.** A file that was opened between that look and the rename was still replaced. So the lease has gone, and [files change only while no program has the volume](persisted-file-replaced-as-it-opens.md).
 
-**Test.** `TestAFileThatIsOpenForWritingKeepsItsPlace`.
+**Test.** `TestWritableFolders/held`, in which a real app holds its file open through deploys with `--overlap`. The lease's own test went with the lease.
