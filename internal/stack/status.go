@@ -107,6 +107,9 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	} else {
 		describeUnsealed(&status, state.Owner != m.self && slices.Contains(status.Replicas, state.Owner))
 	}
+	if state.Destroyed {
+		status.Failure = ErrDestroyed.Error()
+	}
 	if status.Failure != "" {
 		status.State = app.Failing
 	}

@@ -62,6 +62,12 @@ func TestAForkThatFailsAfterItsRecordCanBeRepeated(t *testing.T) {
 	c.Tidewell("fork", "shop", "copy")
 	require.Contains(t, c.Refused("fork", "shop", "copy"), "of that name already")
 	require.Equal(t, "word-first", wordsOf(c, "copy"))
+
+	c.Arm(c.Nodes[0], "fork.committed", "kill")
+	c.Refused("fork", "shop", "used")
+	c.Restart(c.Nodes[0])
+	c.Tidewell("run", "used", "touch", "/data/word-second")
+	require.Contains(t, c.Refused("fork", "shop", "used"), "of that name already", "it is no longer a copy of the point")
 }
 
 func TestAWholeRestoreLeavesOutAnAppThatCameAndWent(t *testing.T) {

@@ -57,7 +57,7 @@ func (a *API) previewRewind(w http.ResponseWriter, call stackCall) error {
 	if err != nil {
 		return err
 	}
-	preview := client.RewindPreview{Point: describePoint(point), UndoHasCache: state.RewindKeepsCache()}
+	preview := client.RewindPreview{Point: describePoint(point), UndoHasCache: state.RewindKeepsCache(), PointHasCache: state.IsWayBackWithCache(point.ID)}
 	current, _ := state.Release()
 	earlier, _ := state.FindRelease(point.Version)
 	preview.Variables = changedNames(current.Env, earlier.Env)

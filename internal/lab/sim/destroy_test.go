@@ -46,6 +46,7 @@ func TestADestroyWithoutItsRecordDeletesNothingLater(t *testing.T) {
 
 func TestASiteIsNotServedOnceItsDestructionIsRecorded(t *testing.T) {
 	var sealing, serving error
+	var status stack.Status
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		home := l.Node(1).Process()
 		_, deploying := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
@@ -58,7 +59,9 @@ func TestASiteIsNotServedOnceItsDestructionIsRecorded(t *testing.T) {
 			v.Leave()
 		}
 		_, _, serving = managerOf(home).Site(home.Ctx, stack.Ask{ID: stackID})
+		status, _ = managerOf(home).Summary(stackID)
 	})
 	require.NoError(t, sealing)
 	require.ErrorIs(t, serving, stack.ErrDestroyed)
+	require.Contains(t, status.Failure, "destruction is recorded")
 }

@@ -153,6 +153,13 @@ func (h History) volumePoint(p Point, part app.Part) uint64 {
 // RewindKeepsCache reports whether the way back from a rewind would have the cache.
 func (s State) RewindKeepsCache() bool { return s.DurableCache && s.Level >= format.Six }
 
+// IsWayBackWithCache is false for the point of a rewind that made no release, and so has failed.
+func (s State) IsWayBackWithCache(id uint64) bool {
+	current, _ := s.Release()
+	p, _ := s.History.Find(app.Moment{ID: id})
+	return slices.Contains(s.History.WithCache, id) && p.Version != current.Version
+}
+
 // volumePoints lists those that a part's volume must keep, in order.
 func (h History) volumePoints(part app.Part) (indexes []uint64) {
 	for _, p := range h.Points {
@@ -177,6 +184,9 @@ func (s *State) editHistory(index uint64, edit Edit) {
 			*p.Volume(part) = *s.written(part)
 		}
 		points = append(points, p)
+		if p.Cause == app.BeforeRewind { // no earlier one is still under way
+			withCache = slices.DeleteFunc(withCache, func(id uint64) bool { return !s.IsWayBackWithCache(id) })
+		}
 		if p.Cause == app.BeforeRewind && s.RewindKeepsCache() {
 			withCache, s.CacheWritten = append(withCache, index), index
 		}

@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/format"
 )
 
 // diary is a state that gets points as an owner would add them.
@@ -164,4 +165,25 @@ func TestNoBoundOnNumberDropsAMarkThatNoVerbHasNamed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestThePointOfAFailedRewindBringsNoCacheBack(t *testing.T) {
+	s := State{Level: format.Six, Open: true, DurableCache: true, Releases: []app.Release{{Version: 1}}}
+	apply := func(r Record) uint64 {
+		r.Seq = s.Seq + 1
+		require.Equal(t, Accepted, s.Apply(s.Applied+1, r))
+		return s.Applied
+	}
+	begin := Record{Kind: KindPoint, History: &Edit{Add: Point{UnixMS: 1, Cause: app.BeforeRewind}}}
+	rewind := func(to uint64) (undo uint64) {
+		s.Open = true
+		undo = apply(begin)
+		apply(Record{Kind: KindSeal, Release: app.Release{Version: len(s.Releases) + 1}, Rewind: Rewind{To: to, UnixMS: 1}})
+		return undo
+	}
+	undo := rewind(apply(begin))
+	require.False(t, s.DurableCache)
+	require.True(t, s.IsWayBackWithCache(undo))
+	rewind(undo)
+	require.True(t, s.DurableCache)
 }

@@ -25,6 +25,8 @@ type Origin struct {
 	Depth int `cbor:"3,keyasint,omitempty" level:"5"`
 	// ExpiresUnix, unless zero, is when the fork is to be destroyed.
 	ExpiresUnix int64 `cbor:"4,keyasint,omitempty" level:"5"`
+	// Departed says that the fork has been written to since.
+	Departed bool `cbor:"5,keyasint,omitempty" level:"6"`
 }
 
 // Point returns where in its parent's history the fork began.

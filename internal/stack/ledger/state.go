@@ -157,6 +157,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.spend(r.Activate.Resume...)
 	case KindWrite:
 		*s.written(r.Part) = index
+		s.Origin.Departed = s.Origin.Parent != "" && s.Level >= format.Six
 	case KindResume:
 		s.spend(r.Part)
 	case KindSeal:

@@ -81,10 +81,10 @@ func Fork(ctx context.Context, m *stack.Manager, id app.ID, origin ledger.Origin
 	return finishFork(ctx, v, adopted)
 }
 
-// IsUnfinishedFork reports whether a fork lacks the point with which Fork ends, and is too young to have lost it.
+// IsUnfinishedFork reports whether an untouched fork lacks the point with which Fork ends, and is too young to have lost it.
 func IsUnfinishedFork(s ledger.State) bool {
 	first, _ := s.Release()
-	return s.Origin.Parent != "" && first.Version == 1 && time.Since(first.Created) < min(time.Hour, first.KeepsHistoryFor()) &&
+	return s.Origin.Parent != "" && !s.Origin.Departed && first.Version == 1 && time.Since(first.Created) < min(time.Hour, first.KeepsHistoryFor()) &&
 		s.History.Squeeze.UnixMS == 0 && !slices.ContainsFunc(s.History.Points, func(p ledger.Point) bool { return p.Cause == app.AtFork })
 }
 

@@ -57,6 +57,9 @@ func (v *rewindVerb) describe(preview client.RewindPreview) string {
 	} else {
 		text += "It empties the cache for good."
 	}
+	if preview.PointHasCache {
+		text += " The cache of that point comes back, with its jobs."
+	}
 	if preview.Uncounted != "" {
 		return text + " Its queued jobs could not be counted: " + preview.Uncounted
 	}

@@ -56,6 +56,8 @@ type RewindPreview struct {
 	Uncounted  string `json:"uncounted,omitempty"`
 	// UndoHasCache says that the way back would bring the cache back too.
 	UndoHasCache bool `json:"undo_has_cache,omitempty"`
+	// PointHasCache says that the point's own cache comes back.
+	PointHasCache bool `json:"point_has_cache,omitempty"`
 }
 
 // PreviewRewind finds a point as app.ParseMoment reads it. It wakes the cache.
