@@ -57,6 +57,7 @@ func startGroups(cfg Config, dir string, members *member.List, watch *standstill
 		return nil, fmt.Errorf("open replicas: %w", err)
 	}
 	room.groups.Store(host)
+	members.OnUp(host.MayHaveRestarted)
 	go room.scale.run(members.Context(), host, cfg.Weigh)
 	receive := func(from peer.ID, payload []byte) {
 		if !members.Removed(from) && !watch.Doubts(from) && members.Context().Err() == nil {

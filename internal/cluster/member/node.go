@@ -101,6 +101,15 @@ func decodeRecord(e gossip.Entry) (r record, ok bool) {
 	return r, true
 }
 
+// OnUp has fn called whenever a node is listed as up anew. It must not block, nor use the list.
+func (l *List) OnUp(fn func(peer.ID)) {
+	l.Gossip.Observe(nodeKeyPrefix, func(e gossip.Entry) {
+		if r, ok := decodeRecord(e); ok && r.Health == Up {
+			fn(r.ID)
+		}
+	})
+}
+
 // announce publishes this node's record unless the table has it as it is.
 func (l *List) announce() {
 	l.announceMu.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -100,14 +101,23 @@ func (cs *checks) noteLife(node peer.ID, life uint64) {
 	last := cs.lives[node]
 	cs.lives[node] = life
 	cs.mu.Unlock()
-	if last == 0 || last == life {
-		return
+	if last != 0 && last != life {
+		cs.addShared(node, math.MaxInt)
 	}
+}
+
+// addShared lists up to most of the groups that have the node, and on the way those whose members are not known.
+func (cs *checks) addShared(node peer.ID, most int) {
 	cs.host.spawn(func() {
 		for _, s := range cs.host.allSlots() {
+			if most == 0 {
+				return
+			}
 			s.mu.Lock()
 			if status, known := s.status(); s.onDisk && (!known || status.Members.Has(node)) {
-				cs.add(s.id)
+				if cs.add(s.id); known {
+					most--
+				}
 			}
 			s.mu.Unlock()
 		}
