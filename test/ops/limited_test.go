@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/procfile"
 	"tidewell/test/harness"
@@ -156,6 +157,17 @@ func othersFilesAndHigherLimitsAreRefused(t *testing.T, c *harness.Cluster) {
 	defer u.Close()
 	require.NoError(t, u.deploy(c, u.change), "the app's own files need no upload")
 	require.ErrorContains(t, u.deploy(c, client.Change{MemoryBytes: new(int64(900 << 30)), NoStart: true}), "ceiling")
+
+	operator := u
+	operator.Client = c.API(c.Nodes[2])
+	require.NoError(t, operator.deploy(c, client.Change{MemoryBytes: new(int64(256 << 20)), NoStart: true}))
+	u.Client = client.New(c.Nodes[0].API, u.token)
+	defer u.Close()
+	u.change.MemoryBytes = new(int64(512 << 20))
+	require.ErrorContains(t, u.deploy(c, u.change), "ceiling")
+	require.NoError(t, u.Destroy(c.Context(), u.name))
+	err = u.deploy(c, u.change)
+	known.Bug(t, "destroy-lifts-ceiling", func(t known.T) { require.ErrorContains(t, err, "ceiling") })
 }
 
 func aBuildIsMeasuredAtItsEnd(t *testing.T, c *harness.Cluster) {

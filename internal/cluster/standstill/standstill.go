@@ -131,9 +131,10 @@ func (w *Watch) settle(table *marks.Table, from peer.ID, now reading) {
 	for ; found == undecided; found = w.judge(table, from) {
 		time.Sleep(pollGap)
 	}
-	if found == stoodStill {
+	switch found {
+	case stoodStill:
 		w.stop(errors.Join(Err, table.Disown()))
-	} else if found == ran {
+	case ran:
 		record(table, from, now)
 		w.doubted.Delete(from)
 	}
