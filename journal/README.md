@@ -212,6 +212,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
+| [destroy-lifts-ceiling](bugs/open/destroy-lifts-ceiling.md) | C | A limited token can destroy its app and deploy it again, and so get the default limits in place of lower ones. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program, such as `mount -o loop`, takes its loop device just after a sleep. | open |
@@ -449,6 +450,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
 | [failed-deploy-replaces-files](bugs/fixed/failed-deploy-replaces-files.md) | B | A failed deploy left its files in a persisted folder. | fixed |
 | [failed-hand-over-boots](bugs/fixed/failed-hand-over-boots.md) | B | A drain beside the restart of the new replica cost an app its memory and its volatile cache. | fixed |
+| [failed-rewind-keeps-cache](bugs/fixed/failed-rewind-keeps-cache.md) | B | A rewind to the point that a failed rewind had left brought old jobs back, unannounced. | fixed |
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
@@ -492,6 +494,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [refusing-release-goes-live](bugs/fixed/refusing-release-goes-live.md) | B | A release that turned every request away replaced a working one. | fixed |
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
 | [removed-domain-returns](bugs/fixed/removed-domain-returns.md) | B | A removed domain came back after `destroy` and `restore-cluster --app`. | fixed |
+| [repeated-fork-takes-used-fork](bugs/fixed/repeated-fork-takes-used-fork.md) | B | A repeated `fork` reported success for a fork that had been written to. | fixed |
 | [request-overtakes-timer-query](bugs/fixed/request-overtakes-timer-query.md) | B | The first request after a wake overtook a due timer that waited for a query, and got the old value. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
@@ -679,6 +682,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
 | [lookalike-keys-wake](bugs/fixed/lookalike-keys-wake.md) | C | An app's own keys passed for a Sidekiq namespace. | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
+| [lost-folder-heals-late](bugs/fixed/lost-folder-heals-late.md) | C | A replica's folder that was lost while its node was down could stay lost until its stack's next wake. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
@@ -725,6 +729,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-poller-job-left](bugs/fixed/slow-poller-job-left.md) | C | An app fell asleep over a due job if its Sidekiq polled less than once a minute. | fixed |
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
+| [status-hides-destruction](bugs/fixed/status-hides-destruction.md) | C | `status` showed nothing amiss for an app whose destruction was recorded and not finished. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
 | [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
