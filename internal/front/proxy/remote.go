@@ -32,7 +32,11 @@ func localPorts() int {
 }
 
 // warm overlaps the handshake with a likely home with the wake.
+// It outlasts the request, or else each of a series of quick ones would begin a handshake and break it off.
 func (p *Proxy) warm(ctx context.Context, node peer.ID) {
+	const handshakeTime = time.Second
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handshakeTime)
+	defer cancel()
 	r, stop := p.homes.Watch(node)
 	defer stop()
 	r.Warm(ctx)
