@@ -4,6 +4,7 @@ package known
 var bugs = []bug{
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", racy},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},
+	{"cluster/late_holder_boots.py", "late-holder-boots.md", timed},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", unseen},
 	{"cluster/sweep_has_no_pause.py", "many-replicas-idle-cost.md", slow},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
@@ -14,6 +15,7 @@ var bugs = []bug{
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", quick},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", racy},
 	{"images/throttled_crowd.py", "throttled-crowd-cannot-sleep.md", timed},
+	{"load/equal_disks_move_stack.py", "equal-disks-move-stack.md", timed},
 	{"load/pool_keeps_growing.py", "pool-grows.md", racy},
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", quick},
 	{"load/stalled_disk_refuses.py", "stalled-disk-looks-like-overload.md", slow},
