@@ -135,7 +135,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
 | Tests and measurements | [check-on-five-machines](runs/check-on-five-machines.md) | In 27 minutes of faults on separate machines `68dcb90` lost nothing, and missed three deadlines. |
 | Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |
-| Tests and measurements | [cost-since-62b2aab3](runs/cost-since-62b2aab3.md) | A wake's median rose by about 5 ms, which is within the runs' spread. All 1,104 wakes gave the right answer. |
+| Tests and measurements | [cost-since-62b2aab3](runs/cost-since-62b2aab3.md) | A wake's median rose by 4 or 5 ms, which is within the runs' spread. All 2,208 wakes gave the right answer. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
 | Tests and measurements | [eased-tests](runs/eased-tests.md) | CI now runs the quick scripts of open bugs, and the chaos tests can fail on nine more promises. Several eased tests are still looser than they were. |
@@ -160,6 +160,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
 | Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
+| Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 19 more, most of them the fixes' own. |
 | Tests and measurements | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
