@@ -15,12 +15,13 @@ func TestANodeRefusesWhileItChecksItsMachine(t *testing.T) {
 	t.Parallel()
 	dir := harness.TempDir(t)
 	hanging := filepath.Join(dir, "postgres")
-	require.NoError(t, os.WriteFile(hanging, []byte("#!/bin/sh\nwhile [ -e \"$0\" ]; do sleep 0.1; done\n"), 0o755))
+	require.NoError(t, os.WriteFile(hanging, []byte("#!/bin/sh\ntouch \"$0.began\"\nwhile [ -e \"$0\" ]; do sleep 0.1; done\n"), 0o755))
 	c := harness.Start(t, harness.Options{Nodes: 1, Faults: true})
 	n := c.Nodes[0]
 	n.Kill()
 	n.Argv = append(n.Argv, "--postgres-bin", dir)
 	require.NoError(t, n.Start())
+	c.Eventually("the check has begun", func() bool { _, err := os.Stat(hanging + ".began"); return err == nil })
 	c.Eventually("the node refuses", func() bool {
 		reply, _ := harness.Send(c.Context(), n, http.MethodGet, "shop", "/", "")
 		return reply.Status == http.StatusServiceUnavailable
