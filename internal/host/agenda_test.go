@@ -71,8 +71,11 @@ func TestABullJobThatKeepsItsWorkerFromRenewingTheLockIsRunning(t *testing.T) {
 	s.plant(fmt.Sprint("HSET bull:q:1 processedOn ", time.Now().Add(-30*time.Minute).UnixMilli()), "LPUSH bull:q:active 1")
 	s.setUptime(time.Hour)
 	require.Equal(t, "a BullMQ job is running", s.work())
-	s.setUptime(10 * time.Minute)
+	s.setUptime(30*time.Minute - 50*time.Second)
 	require.Empty(t, s.work(), "earlier workers took it")
+	s.plant(fmt.Sprint("HSET bull:q:1 processedOn ", time.Now().Add(-2*time.Hour).UnixMilli()), "LPUSH bull:q:active 1")
+	s.setUptime(3 * time.Hour)
+	require.Empty(t, s.work(), "its worker has left the queue")
 }
 
 func TestAnOverdueJobWaitsForASidekiqThatSeldomPolls(t *testing.T) {

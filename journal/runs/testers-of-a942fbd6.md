@@ -1,6 +1,6 @@
 # Testers at `a942fbd6`
 
-Topic: Tests and measurements. Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 19 more, most of them the fixes' own.
+Topic: Tests and measurements. Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own.
 
 | Part | Found | Held | Not reached |
 |---|---|---|---|
@@ -17,9 +17,10 @@ Two earlier testers, at `4dda90e5`, had 16 finds in lost shards, the JVM, `.env`
 | Membership and recovery | 4 | One paused process, or one peer's clock, stopped healthy nodes |
 | The proxy | 5 | Four. One could not be mended, so [its fix was undone in part](../bugs/open/stalled-disk-looks-like-overload.md) |
 | Detection, backups and the archive | 10 | Eight. Each new rule of detection was a new guess: one ran a script that dropped tables, and one put Django on its development database |
+| Wakes, queues and stops | 1 | A job that a former release had left kept its app awake |
 
-Two of the last stay, with their steps in the changelog: a committed `public` is now built, which fails if that needs Hugo, and a `release:` script that starts Node's permission model must unset `NODE_OPTIONS`.
-Second readers found three changed tests weaker than before. All three are mended.
+Two in detection stay, with their steps in the changelog: a committed `public` is now built, which fails if that needs Hugo, and a `release:` script that starts Node's permission model must unset `NODE_OPTIONS`.
+Second readers found three changed tests weaker than before. Two are mended. The table of verbs is in part: before the repeat it still takes a node's "does not hold the stack" for a half-made or half-gone app.
 
 ## The long tests
 

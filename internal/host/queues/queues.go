@@ -21,8 +21,8 @@ const (
 	abandonedAfter = time.Minute
 	// stalledFor outlasts the lock of a BullMQ worker that has died, and the two checks that then put its job back.
 	stalledFor = 2 * time.Minute
-	// headStart is how long workers may run before their server is ready.
-	headStart = time.Minute
+	// blockedFor is how long a job may keep its worker from renewing the lock.
+	blockedFor = time.Hour
 	// bullTicks is how many points of a delayed job's score make a millisecond.
 	bullTicks = 4096
 )
@@ -124,7 +124,7 @@ func (r *reader) bullQueue(ctx context.Context, queue string) error {
 	// A job without a lock has just ended, or its worker has died, or is too busy with it to renew the lock.
 	if slices.ContainsFunc(active, func(id string) bool {
 		taken, _ := r.HGet(ctx, queue+id, "processedOn").Float64()
-		return timeOf(taken).After(r.workers.Since.Add(-headStart)) || r.isRecent(moved, stalledFor) || r.Exists(ctx, queue+id+":lock").Val() > 0
+		return timeOf(taken).After(r.workers.Since) && r.isRecent(taken, blockedFor) || r.isRecent(moved, stalledFor) || r.Exists(ctx, queue+id+":lock").Val() > 0
 	}) {
 		r.Running = "a BullMQ job is running"
 	}
