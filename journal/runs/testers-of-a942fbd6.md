@@ -39,3 +39,5 @@ The table of verbs made 1,264 cuts and found [one bug](../bugs/fixed/cut-first-d
 - A loop that truncates two tables against their order can fail a backup.
 - `mark` and `fork` can fail with "volume was unmounted", which does not say what became of them.
 - By reading: `reclaim` passes over stacks without a name, and an image's 17th `VOLUME` is dropped with no word.
+- By reading: `4dda90e5`, which was not released, wrote a plain note of destruction for a destroyed copy's origin. `recover` now takes such an origin for destroyed.
+- A `--mode` that only a wrapper script passes on is not seen, so `.env` wins there as at `62b2aab3`.

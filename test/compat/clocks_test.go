@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -79,7 +80,11 @@ func sleepForMonths(t *testing.T, c *harness.Cluster, name string, counted time.
 		began, before := time.Now(), ticksPast(0)
 		for range 2 {
 			d.sleep()
+			asked := time.Now()
 			reply := d.wake("/")
+			if took := time.Since(asked); name == "java" {
+				known.Race(t, "jvm-chores-slow-first-wake", func(t known.T) { require.Less(t, took, 500*time.Millisecond) })
+			}
 			after, later := readingOf(t, reply), ticksPast(before.fast+mostTicks)
 			awake := int(time.Since(began).Seconds()) + 1
 			require.GreaterOrEqual(t, after.seconds-before.seconds, int(counted.Seconds()))

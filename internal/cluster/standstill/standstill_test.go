@@ -12,11 +12,13 @@ import (
 	"tidewell/internal/store/group/marks"
 )
 
-func hearAndSettle(t *testing.T, w *Watch, from peer.ID, other *Watch) {
+func hearAndSettle(t *testing.T, w *Watch, from peer.ID, other *Watch) (doubtedAtOnce bool) {
 	synctest.Test(t, func(*testing.T) {
 		w.HearPreface(from, other.Preface(), 0)
+		doubtedAtOnce = w.Doubts(from)
 		synctest.Wait()
 	})
+	return doubtedAtOnce
 }
 
 func TestOnlyALeadThatLeapsStopsTheNode(t *testing.T) {
@@ -45,7 +47,9 @@ func TestOnlyALeadThatLeapsStopsTheNode(t *testing.T) {
 		require.NoError(t, err)
 		for _, s := range tc.steps {
 			own, theirs, theirBoot = own+s.own, theirs+s.theirs, theirBoot+s.reboots
-			hearAndSettle(t, w, 2, other)
+			if doubtedAtOnce := hearAndSettle(t, w, 2, other); stopped {
+				require.True(t, doubtedAtOnce, name)
+			}
 		}
 		require.Equal(t, tc.stops, stopped, name)
 	}

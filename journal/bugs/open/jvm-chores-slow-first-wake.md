@@ -8,7 +8,7 @@ Found by the tester of time asleep, a model. It came with [counting that time](.
 
 **Cause.** The VM thread and the periodic thread fall due, and fault one by one through pages that no working set has yet. Not waiting for the second gained nothing that could be measured.
 
-**Test.** None. It showed only at a load of 170, where other wakes are late too, so a script could not tell this cause from the others. `tidelab bench variety` reports the wait as `timers`.
+**Test.** `TestAMonthAsleepCountsAndIsNotReplayed` holds a JVM's wakes to 500 ms, as a race. It showed only at a load of 170, where other wakes are late too, so that cannot tell this cause from the others. `tidelab bench variety` reports the wait as `timers`.
 
 Counting faults did not tell it either. With a heap of 400 MB and a sleep of 10 s, four first wakes took 133 to 186 faults that went to the disk. With `-XX:-UsePerfData` and `-XX:GuaranteedSafepointInterval=0`,
 which turn two of the chores off, they took 68 to 170. Only `app-timers` differed, at 12 to 17 ms against 6 to 10, and that is too little for a verdict on a busy machine.
