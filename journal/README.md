@@ -160,7 +160,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
 | Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
-| Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 19 more, most of them the fixes' own. |
+| Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own. |
 | Tests and measurements | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
@@ -636,7 +636,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [crowded-node-fails-backups](bugs/fixed/crowded-node-fails-backups.md) | C | Every backup on a node failed while its disk was within about 300 MiB of making some app's volume full. | fixed |
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
-| [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
+| [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
 | [cut-fork-cannot-be-repeated](bugs/fixed/cut-fork-cannot-be-repeated.md) | C | A fork that failed after its record could not be repeated. | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [cut-undo-keeps-name](bugs/fixed/cut-undo-keeps-name.md) | C | A crash while a failed restore or first deploy was undone kept its name from being used. | fixed |
@@ -660,6 +660,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
+| [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [full-data-does-not-restore](bugs/fixed/full-data-does-not-restore.md) | C | The backup of a full `/data` could not be restored under the same limit. | fixed |
