@@ -211,6 +211,10 @@ func checkSchedules(schedules []app.Schedule) error {
 		if err != nil {
 			return fmt.Errorf("bad cron schedule %q: %w; write minute, hour, day, month and weekday, or @hourly", s.Cron, err)
 		}
+		if hasDisputedDays(s.Cron) {
+			return fmt.Errorf("unclear cron schedule %q: to call on either its day or its weekday, write the star as a range, such as 1-31/2; "+
+				"to need both, write * for one and have the app check it", s.Cron)
+		}
 		if parsed.Next(time.Now()).IsZero() {
 			return fmt.Errorf("cron schedule %q is never due: check its day and month", s.Cron)
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -42,4 +43,12 @@ func weekday(name string) int {
 		return number
 	}
 	return strings.Index("sunmontuewedthufrisat", strings.ToLower(name)) / 3
+}
+
+// hasDisputedDays reports whether both day fields restrict, and one begins with a star.
+// Debian's cron then wants both to match, and the nodes' parser either.
+func hasDisputedDays(schedule string) bool {
+	fields, everyDay := strings.Fields(schedule), []string{"*", "*/1", "?"}
+	return len(fields) == 5 && (fields[2][0] == '*' || fields[4][0] == '*') &&
+		!slices.Contains(everyDay, fields[2]) && !slices.Contains(everyDay, fields[4])
 }
