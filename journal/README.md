@@ -634,6 +634,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
 | [crashes-pile-up-workers](bugs/fixed/crashes-pile-up-workers.md) | C | Each crash of a server left another set of workers running. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
+| [cron-days-read-otherwise](bugs/fixed/cron-days-read-otherwise.md) | C | A cron line such as `0 3 1-7 * */7` was called on more days than Debian's cron calls it. | fixed |
 | [crowded-node-fails-backups](bugs/fixed/crowded-node-fails-backups.md) | C | Every backup on a node failed while its disk was within about 300 MiB of making some app's volume full. | fixed |
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
