@@ -53,25 +53,31 @@ func loseAShard(t *testing.T) (_ directory.Shard, left []*node) {
 	return shard, left
 }
 
-func TestAShardIsMadeAgainWhileTheLowestNodeIsDown(t *testing.T) {
-	nodes := newNodes(t, 6)
+// startWithAShardOffTheLowest draws new nodes in the rare case that the lowest of these has every shard.
+func startWithAShardOffTheLowest(nodes []*node) (_ []*node, lowest *node, _ directory.Shard) {
 	start(nodes...)
-	lowest := slices.MinFunc(nodes, func(a, b *node) int { return cmp.Compare(a.id(), b.id()) })
+	lowest = slices.MinFunc(nodes, func(a, b *node) int { return cmp.Compare(a.id(), b.id()) })
 	for shard := range directory.Shard(directory.Shards) {
-		lost, left := splitByShard(nodes, shard)
-		if slices.Contains(lost, lowest) {
-			continue
+		if holders, _ := splitByShard(nodes, shard); !slices.Contains(holders, lowest) {
+			return nodes, lowest, shard
 		}
-		requireOnly(nodes) // a former replica would be a whole copy
-		via := left[(slices.Index(left, lowest)+1)%len(left)]
-		for _, n := range append(lost, lowest) {
-			n.stop()
-		}
-		require.NoError(t, via.Members.Remove(via.Directory.Voters(shard)...))
-		require.NoError(t, via.recover(repair.Stranded{Group: shard.Group()}))
-		return
 	}
-	t.Skip("the lowest node has every shard")
+	for _, n := range nodes {
+		n.stop()
+	}
+	return startWithAShardOffTheLowest(newNodesAlone(lowest.t, len(nodes)))
+}
+
+func TestAShardIsMadeAgainWhileTheLowestNodeIsDown(t *testing.T) {
+	nodes, lowest, shard := startWithAShardOffTheLowest(newNodes(t, 6))
+	lost, left := splitByShard(nodes, shard)
+	requireOnly(nodes) // a former replica would be a whole copy
+	via := left[(slices.Index(left, lowest)+1)%len(left)]
+	for _, n := range append(lost, lowest) {
+		n.stop()
+	}
+	require.NoError(t, via.Members.Remove(via.Directory.Voters(shard)...))
+	require.NoError(t, via.recover(repair.Stranded{Group: shard.Group()}))
 }
 
 func TestOnlyOneOfSeveralNodesMakesAShardAgain(t *testing.T) {
