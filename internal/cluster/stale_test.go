@@ -81,6 +81,21 @@ func TestAReplicaThatMissedADestructionIsNotRecovered(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) { require.False(c, away.Groups.Holds(id)) })
 }
 
+func TestANoteThatDoesNotSayWhatEndedDestroysNoStack(t *testing.T) {
+	nodes, ctx := newNodes(t, 3), t.Context()
+	start(nodes...)
+	a, via := deployOn("shop", nodes...), nodes[0]
+	require.NoError(t, via.Directory.Forget(ctx, a.ID))
+	require.NoError(t, via.Directory.Retire(ctx, directory.AppKey("shop"), string(a.ID)))
+
+	retired, err := via.Directory.Retirements(ctx)
+	require.NoError(t, err)
+	assert.True(t, retired.HasEnded(a.ID), "a repeated restore must not bring it back")
+	assert.Empty(t, retired.Destroyed())
+	_, err = via.Repair.CheckName(ctx, a.ID)
+	require.NoError(t, err)
+}
+
 func TestWhatTwoRemovedNodesWroteIsKeptAsAFork(t *testing.T) {
 	nodes := newNodes(t, 5)
 	pinReplicas(nodes)

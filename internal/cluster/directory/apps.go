@@ -83,7 +83,7 @@ func (d *Directory) Claim(ctx context.Context, a App) (App, error) {
 // Release frees a stack's name. It leaves alone another stack that has the name by now.
 func (d *Directory) Release(ctx context.Context, id app.ID) error {
 	return d.editApp(ctx, id, func(_ App, version uint64) error {
-		if err := d.Retire(ctx, AppKey(id.Name()), string(id)); err != nil {
+		if err := d.Retire(ctx, AppKey(id.Name()), releasedPrefix+string(id)); err != nil {
 			return err
 		}
 		return d.Delete(ctx, appKeyPrefix+id.Name(), version)

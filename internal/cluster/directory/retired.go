@@ -15,7 +15,9 @@ import (
 const (
 	retiredKeyPrefix = "retired/"
 	retiredPerKey    = 256
-	// originPrefix marks a stack of which only a copy is known to be destroyed.
+	// releasedPrefix marks a stack that is destroyed itself.
+	releasedPrefix = "released:"
+	// originPrefix marks a stack of which only a copy is known to be destroyed. A bare ID proves no more than that.
 	originPrefix = "origin:"
 )
 
@@ -55,7 +57,7 @@ func (d *Directory) ReinstateOrigin(ctx context.Context, id app.ID) error {
 // Released reports whether a stack has given up its name, which it does only once it is destroyed.
 func (d *Directory) Released(ctx context.Context, id app.ID) (bool, error) {
 	holders, err := d.Retired(ctx, AppKey(id.Name()))
-	return slices.Contains(holders, string(id)), err
+	return slices.Contains(holders, releasedPrefix+string(id)), err
 }
 
 // Retired returns the holders that are noted for a key.
@@ -88,21 +90,29 @@ func (r Retirements) Has(key, holder string) bool { return slices.Contains(r[key
 
 // HasEnded reports whether a stack is among Destroyed or Origins.
 func (r Retirements) HasEnded(id app.ID) bool {
-	return r.Has(AppKey(id.Name()), string(id)) || r.Has(AppKey(id.Name()), originPrefix+string(id))
+	return slices.ContainsFunc(r[AppKey(id.Name())], func(holder string) bool {
+		noted, _ := notedStack(holder)
+		return noted == id
+	})
+}
+
+func notedStack(holder string) (_ app.ID, released bool) {
+	id, released := strings.CutPrefix(holder, releasedPrefix)
+	return app.ID(strings.TrimPrefix(id, originPrefix)), released
 }
 
 // Destroyed lists the stacks that have given up their names.
-func (r Retirements) Destroyed() []app.ID { return r.stacks(false) }
+func (r Retirements) Destroyed() []app.ID { return r.stacks(true) }
 
 // Origins lists the stacks whose copies have.
-func (r Retirements) Origins() []app.ID { return r.stacks(true) }
+func (r Retirements) Origins() []app.ID { return r.stacks(false) }
 
-func (r Retirements) stacks(origins bool) (ids []app.ID) {
+func (r Retirements) stacks(released bool) (ids []app.ID) {
 	for key, holders := range r {
 		if strings.HasPrefix(key, appKeyPrefix) {
 			for _, holder := range holders {
-				if id, isOrigin := strings.CutPrefix(holder, originPrefix); isOrigin == origins {
-					ids = append(ids, app.ID(id))
+				if id, isReleased := notedStack(holder); isReleased == released {
+					ids = append(ids, id)
 				}
 			}
 		}

@@ -69,7 +69,7 @@ func TestTheRosterKeepsWhatNobodyRemoved(t *testing.T) {
 			Apps: map[app.ID]bool{"lost.a": true, "gone.a": true}, Tokens: tokens,
 			Domains: map[string]app.ID{"lost.example": "lost.a", "removed.example": "lost.a"},
 		}, nil)
-		notes := directory.Retirements{"app/gone": {"gone.a"}, "domain/removed.example": {"lost.a"}, "token/revoked": {"0000000000000000"}}
+		notes := directory.Retirements{"app/gone": {"released:gone.a"}, "domain/removed.example": {"lost.a"}, "token/revoked": {"0000000000000000"}}
 		for _, retired := range []directory.Retirements{notes, nil} { // the notes may be lost in their turn
 			a.savedRoster = Roster{}
 			roster := roll(t, a, Roster{}, retired)
@@ -86,7 +86,7 @@ func TestAnAppThatCameAndWentBetweenTwoRostersStaysDestroyed(t *testing.T) {
 		before := roll(t, a, Roster{}, nil)
 		storePoints(t, a, "brief.a", "unlucky.a")
 		require.Equal(t, map[app.ID]Fate{"brief.a": Live, "unlucky.a": Live}, fates(t, a, before))
-		after := roll(t, a, Roster{}, directory.Retirements{"app/brief": {"brief.a"}})
+		after := roll(t, a, Roster{}, directory.Retirements{"app/brief": {"released:brief.a"}})
 		require.Equal(t, map[app.ID]Fate{"brief.a": Destroyed, "unlucky.a": Lost}, fates(t, a, after))
 		require.True(t, Choose(catalog(t, a.lineage, before))["brief"].IsDue())
 		require.False(t, Choose(catalog(t, a.lineage, after))["brief"].IsDue(), "a whole restore would bring it back")
@@ -112,7 +112,7 @@ func TestALostTokenLosesAnAppThatIsDestroyedLater(t *testing.T) {
 		require.NoError(t, err)
 		a := archiverInFolder(t)
 		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true, "blog.a": true}, Tokens: [][]byte{exported}}, nil)
-		roster := roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true, "blog.a": true}}, directory.Retirements{"app/shop": {"shop.a"}})
+		roster := roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true, "blog.a": true}}, directory.Retirements{"app/shop": {"released:shop.a"}})
 		require.Equal(t, []string{"blog"}, grantOf(t, roster.Tokens[0]).Apps)
 	})
 }
@@ -121,7 +121,7 @@ func TestAnAppThatHasItsNameAgainIsNotDestroyed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := archiverInFolder(t)
 		storePoints(t, a, "shop.a")
-		roll(t, a, Roster{}, directory.Retirements{"app/shop": {"origin:shop.a", "shop.copy"}})
+		roll(t, a, Roster{}, directory.Retirements{"app/shop": {"origin:shop.a", "released:shop.copy"}})
 		require.Equal(t, Live, fates(t, a, roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true}}, nil))["shop.a"])
 		require.Equal(t, Lost, fates(t, a, roll(t, a, Roster{}, nil))["shop.a"])
 	})
@@ -133,7 +133,7 @@ func TestAShardThatHasForgottenADestructionDoesNotUndoIt(t *testing.T) {
 		require.NoError(t, err)
 		a := archiverInFolder(t)
 		storePoints(t, a, "shop.a", "shop.b")
-		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true}, Domains: map[string]app.ID{"shop.example": "shop.b"}}, directory.Retirements{"app/shop": {"shop.a"}})
+		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true}, Domains: map[string]app.ID{"shop.example": "shop.b"}}, directory.Retirements{"app/shop": {"released:shop.a"}})
 		for range 2 {
 			roster := roll(t, a, Roster{Apps: map[app.ID]bool{"shop.a": true}, Domains: map[string]app.ID{"shop.example": "shop.a"}, Tokens: [][]byte{exported}}, nil)
 			require.Equal(t, map[app.ID]Fate{"shop.a": Destroyed, "shop.b": Lost}, fates(t, a, roster))
