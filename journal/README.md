@@ -283,6 +283,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
 | [backup-across-refork](bugs/fixed/backup-across-refork.md) | A | A backup held one app's rows and another's files. | fixed |
 | [backup-across-rewind](bugs/fixed/backup-across-rewind.md) | A | A backup beside a rewind succeeded, and lacked files | fixed |
+| [bare-note-destroys-origin](bugs/fixed/bare-note-destroys-origin.md) | A | A note that only a copy was destroyed could get the stack itself deleted. | fixed |
 | [build-cache-passes-on](bugs/fixed/build-cache-passes-on.md) | A | A name's next owner got the last one's build. | fixed |
 | [build-leaves-its-folder](bugs/fixed/build-leaves-its-folder.md) | A | A build could overwrite or read any file of its node. | fixed |
 | [built-site-hides-server](bugs/fixed/built-site-hides-server.md) | A | A built site published the PHP among its assets, or took the place of the server beside it. | fixed |
