@@ -3,12 +3,14 @@ package stack
 import (
 	"context"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/wait"
 )
 
 // hasImagesFor goes by the later of two seals, this replica's and the sender's. A home may have left its
@@ -22,11 +24,39 @@ func (m *Manager) hasImagesFor(request relay) bool {
 	return err == nil && m.Keeper.HasImages(id, state.State)
 }
 
-// offerBeforeBoot precedes every claim, and returns errDeclined if that is to go ahead. Whoever chose this node
+// offerBeforeBoot precedes every claim, and returns a refusal if that is to go ahead. Whoever chose this node
 // may have missed the last seal, but a claim holds only on the revision that it names. So none spends images
-// that are not here, until their holders have had the offer. Another owner has had it first.
+// that are not here, until their holders have had the offer. Another owner has had it first, and has it again if it was silent.
 func (m *Manager) offerBeforeBoot(ctx context.Context, ask Ask, state ledger.State) (reply, error) {
-	if ask.Offered == state.Revision || !state.SleepsInImages() || m.Runner.Has(ask.ID, state.Sealed) {
+	got, err := m.offerToHolders(ctx, ask, state)
+	if refusalOf(err) == 0 || !ask.OwnerSilent || !m.lacksImages(ask.ID, state) || !slices.Contains(m.otherReplicas(ask.ID), state.Owner) {
+		return got, err
+	}
+	if got, err = m.askSoleHolder(ctx, ask, state); refusalOf(err) <= home.Silent {
+		return got, err
+	}
+	ask.Offered = 0 // it may have passed the images on meanwhile
+	return m.offerToHolders(ctx, ask, state)
+}
+
+func (m *Manager) lacksImages(id app.ID, state ledger.State) bool {
+	return state.SleepsInImages() && !m.Runner.Has(id, state.Sealed)
+}
+
+// askSoleHolder waits for an owner that is only slow, or a little later to start than this node.
+func (m *Manager) askSoleHolder(ctx context.Context, ask Ask, state ledger.State) (reply, error) {
+	for {
+		got, err := m.relayTo(ctx, state.Owner, relay{Ask: ask, Epoch: state.Epoch}, home.PatienceSoleHolder)
+		if refusalOf(err) != home.Silent || time.Since(m.startedAt) >= home.StartSkew {
+			return got, err
+		} else if !wait.For(ctx, home.PatienceWithImage) {
+			return reply{}, ctx.Err()
+		}
+	}
+}
+
+func (m *Manager) offerToHolders(ctx context.Context, ask Ask, state ledger.State) (reply, error) {
+	if ask.Offered == state.Revision || !m.lacksImages(ask.ID, state) {
 		return reply{}, errDeclined
 	}
 	others := slices.DeleteFunc(m.otherReplicas(ask.ID), func(node peer.ID) bool { return node == state.Owner })
@@ -36,7 +66,7 @@ func (m *Manager) offerBeforeBoot(ctx context.Context, ask Ask, state ledger.Sta
 // declineWithoutImages fails if this node owns a sleeping stack whose images only another replica has,
 // as after it has left the replicas and come back. The others ask the owner first, and it would boot.
 func (m *Manager) declineWithoutImages(ctx context.Context, id app.ID, state ledger.State) error {
-	if state.Owner == m.self && state.SleepsInImages() && !m.Runner.Has(id, state.Sealed) && m.Keeper.FindHolder(ctx, id, state) != 0 {
+	if state.Owner == m.self && m.lacksImages(id, state) && m.Keeper.FindHolder(ctx, id, state) != 0 {
 		return declined(errLeaving)
 	}
 	return nil

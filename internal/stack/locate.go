@@ -44,6 +44,8 @@ type Ask struct {
 	Searched time.Duration `cbor:"70,keyasint,omitempty"`
 	// Request, if set, is the same in all asks for one request: its herald, hedges and repeats.
 	Request uint64 `cbor:"71,keyasint,omitempty"`
+	// OwnerSilent says that the replica which searches has given up waiting for the owner.
+	OwnerSilent bool `cbor:"72,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 

@@ -59,7 +59,9 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 			}
 			declinedHere = err
 		default:
-			got, err = m.askBeside(ctx, relay{Ask: ask, Epoch: believed.Epoch}, state, move)
+			var silent bool
+			got, silent, err = m.askBeside(ctx, relay{Ask: ask, Epoch: believed.Epoch}, state, move)
+			ask.OwnerSilent = ask.OwnerSilent || silent && move.Step == home.AskOwner
 		}
 		if tried[move.Step] = refusalOf(err); tried[move.Step] == 0 {
 			return got, err
@@ -78,10 +80,11 @@ func (m *Manager) peekSeal(id app.ID) (_ ledger.State, sealed bool) {
 	return state.State, err == nil && !state.Open
 }
 
-// askBeside takes a move's rounds, and those that go around a silent owner beside them.
-func (m *Manager) askBeside(ctx context.Context, request relay, state ledger.State, move home.Move) (reply, error) {
+// askBeside takes a move's rounds, and those that go around a silent owner beside them. Silent is about the former.
+func (m *Manager) askBeside(ctx context.Context, request relay, state ledger.State, move home.Move) (got reply, silent bool, err error) {
 	if len(move.Around) == 0 {
-		return m.askRounds(ctx, request, state, move.Rounds...)
+		got, err = m.askRounds(ctx, request, state, move.Rounds...)
+		return got, refusalOf(err) == home.Silent, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -101,12 +104,12 @@ func (m *Manager) askBeside(ctx context.Context, request relay, state ledger.Sta
 			giveWay()
 		}
 	}()
-	got, err := m.askRounds(direct, request, state, move.Rounds...)
+	got, err = m.askRounds(direct, request, state, move.Rounds...)
 	if err == nil || refusalOf(err) != home.Silent && direct.Err() == nil {
 		cancel() // before the watch ends, so that nobody else is asked
-		return got, err
+		return got, false, err
 	}
 	stopWatching()
 	err = <-aroundErr
-	return around, err
+	return around, true, err
 }

@@ -84,6 +84,7 @@ type Manager struct {
 	Keeper *standby.Keeper
 
 	self       peer.ID
+	startedAt  time.Time
 	ctx        context.Context // ends when the manager has closed
 	cancel     context.CancelFunc
 	background sync.WaitGroup
@@ -105,7 +106,7 @@ type Manager struct {
 
 // New returns a manager and serves its peer calls.
 func New(opts Options) *Manager {
-	m := &Manager{Options: opts, self: opts.Peers.Self(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
+	m := &Manager{Options: opts, self: opts.Peers.Self(), startedAt: time.Now(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
 	m.arrivals, _ = lru.New[uint64, time.Time](maxArrivals) // it fails only for a size below one
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -32,6 +32,6 @@ func TestAHomeThatStallsInAHandOverStillCostsABoot(t *testing.T) {
 		return origin
 	}
 	require.Equal(t, "image", woken(500*time.Millisecond), "after half a second")
-	origin := woken(1500 * time.Millisecond)
+	origin := woken(4 * time.Second)
 	known.Bug(t, "starved-hand-over-refuses", func(t known.T) { assert.Equal(t, "image", origin) })
 }

@@ -16,6 +16,11 @@ const (
 	PatienceWithImage = 100 * time.Millisecond  // nothing: a standby has the images
 	PatienceAsleep    = time.Second             // a cold start
 	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
+
+	// PatienceSoleHolder is for an owner whose images no other replica has. A quick boot still fits into a request's hold.
+	PatienceSoleHolder = 3 * time.Second
+	// StartSkew is how long after its own start a node expects that owner to start too. It leaves half of a takeover's 10 s.
+	StartSkew = 5 * time.Second
 )
 
 // Want is what a search is for.

@@ -31,7 +31,7 @@ So the new home now reports the hand-over until the images that it was handed ar
 The 8 s is a guess. Half of it passes syncs of 1.4 s, and not a disk of 10 IOPS. So a machine that is starved and has 200 IOPS finishes its save, and requests wait for that.
 Pressure does not excuse a log that lags, or a read that hangs: a busy machine must still leave a broken disk in 10 s.
 
-**Left.** A starved entry has only 0.25 s for its question. The likely cause of the third row [is fixed](../fixed/stopping-home-drops-request.md), but that run was not repeated. A home that is silent for a second still costs a boot. A serving home whose log lags only for want of processors is still excused by its timers alone. [Shorter runs](../../runs/planned-steps-again.md) at a load of up to 460 still refused requests, and one lost caches.
+**Left.** A starved entry has only 0.25 s for its question. The likely cause of the third row [is fixed](../fixed/stopping-home-drops-request.md), but that run was not repeated. A home that is silent for 3 s in its copy still costs a boot; it [was one second](../fixed/late-holder-boots.md). A serving home whose log lags only for want of processors is still excused by its timers alone. [Shorter runs](../../runs/planned-steps-again.md) at a load of up to 460 still refused requests, and one lost caches.
 
-**Test.** `internal/lab/sim/starved_test.go` has the fixed part. `TestAHomeThatStallsInAHandOverStillCostsABoot` in that package, with the tag `long`, passes only while a home that is silent for 1.5 s in its copy costs a boot.
+**Test.** `internal/lab/sim/starved_test.go` has the fixed part. So has `TestAHomeThatStallsInAHandOverCostsNoBoot`. `TestAHomeThatStallsInAHandOverStillCostsABoot` is an expected failure, with a silence of 4 s.
 No test shows the refusals or the 502s at will. For those, run `scripts/check-promises DIR planned` on a busy machine.

@@ -1,0 +1,16 @@
+# After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready.
+
+Status: fixed. Rank C.
+
+**Found by** a developer, a model: 4 of 41 starts of three nodes ended in a boot, and the two that were traced had this cause.
+
+**Cause.** A home that stops last can give its images to nobody. At the next start the other two may form a quorum first. A request then finds the owner silent, and they claim the stack as they would from a dead node.
+Committed data is whole. The app's memory is lost, and by reading so is its cache.
+
+**Fix.** Before a claim that would spend images which no other replica has, a silent owner is asked again: until 5 s after this node's own start, and until it has been silent for 3 s.
+That is in `offerBeforeBoot` and not in the search, since a replica may learn of the seal only from its failed claim. With the home 2 s late, real nodes woke the app in 3 runs of 3, where it had booted in 3 of 3.
+
+**Cost.** If that owner never returns, the boot begins up to 5 s later after a start, and 2 s later beside a paused owner. So the first request may get a 503. A stack with a standby waits no longer than before.
+A home that is later still counts as dead: nothing tells the two apart, and a dead owner's stacks must answer within 10 s.
+
+**Test.** `TestReplicasThatHaveJustStartedWaitForTheOnlyHolder`.
