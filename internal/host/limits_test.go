@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -127,4 +128,34 @@ func TestTheFirstSealAfterABootExpectsMemoryOfTheWake(t *testing.T) {
 	s := puppetStack(t, Options{})
 	s.eval("(globalThis.heap = Buffer.alloc(128 << 20, 1)).length")
 	require.Greater(t, s.sleep().WakeBytes, int64(64<<20))
+}
+
+func TestABusyCrowdUnderASmallQuotaSleepsAsAnImage(t *testing.T) {
+	t.Parallel()
+	s := newStack(t, newHost(t, Options{}), t.TempDir()).withDatabase()
+	s.spec.Release.Limits.CPUs = 0.2
+	s.spec.Release.Web = []string{"/usr/bin/python3", "-Sc", `
+import os, socket
+gate, opener = os.pipe()
+for _ in range(80):
+    if os.fork() == 0:
+        os.read(gate, 1)
+        while True: pass
+listener = socket.create_server(("", int(os.environ["PORT"])))
+while not (client := listener.accept()[0]).recv(999): pass
+client.send(b"HTTP/1.1 204 \r\n\r\n")
+os.write(opener, bytes(80))
+os.wait()`}
+	s.restart()
+	status, _ := s.request("/", "")
+	require.Equal(t, http.StatusNoContent, status)
+	cell := s.running()[app.Web].cell
+	before := cell.CPU()
+	eventually(t, "the crowd is busy", func() bool { return cell.CPU() > before+100*time.Millisecond })
+	before = cell.CPU()
+	require.NoError(t, s.Freeze(s.context()))
+	require.Less(t, cell.CPU()-before, 2*time.Second, "the crowd ran on while its members were waited for")
+	sealed, err := s.Save(s.context())
+	require.NoError(t, err)
+	require.Empty(t, sealed.Parts[app.Web].Note)
 }

@@ -16,7 +16,7 @@ The tester, a model, wrote none of the fixes. The machine had 32 vCPUs and a loa
 | `/proc/TID/stat` | A new start time at each wake | Now covered |
 | `SO_PEERCRED` after the listener was closed, unlinked or replaced | The wrong pid | [A passing listener](../design/peer-pids-and-inodes.md) |
 
-Each has a test. Left open: [a throttled crowd](../bugs/open/throttled-crowd-cannot-sleep.md).
+Each has a test. Fixed later: [a throttled crowd](../bugs/fixed/throttled-crowd-cannot-sleep.md).
 
 ## What held
 

@@ -17,7 +17,7 @@ import (
 var bugsOfStarvation = map[string]string{
 	check.RefusalTime: "late-refusals",
 	check.Takeover:    "slow-takeover",
-	check.Sleeps:      "throttled-crowd-cannot-sleep",
+	check.Sleeps:      "starved-node-sleeps-late",
 	check.Detours:     "stalled-disk-looks-like-overload",
 	check.Planned:     "starved-hand-over-refuses",
 	check.Ends:        "unanswered-in-chaos",

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"regexp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -71,6 +72,17 @@ func (l *look) patience() time.Duration {
 		return transferPatience
 	}
 	return peerPatience
+}
+
+var forkFrame = regexp.MustCompile(`sys_(vfork|clone)`)
+
+// isForking reports whether the thread was in a call that may wait for its child.
+func (l *look) isForking() bool {
+	if l.call.text == runnable {
+		return forkFrame.MatchString(l.stack.text)
+	}
+	call := parseCall(l.tid, l.call.text).number
+	return call == unix.SYS_VFORK || call == unix.SYS_CLONE || call == unix.SYS_CLONE3
 }
 
 // sight is an open file of the thread's in /proc.

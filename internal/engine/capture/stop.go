@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -37,6 +36,7 @@ type tracedProcess struct {
 	innerID      int // in its own namespace
 	parent       *tracedProcess
 	threads      []*tracee // the leader first; none for a zombie
+	isStill      bool      // no thread of it runs any more
 }
 
 func (p *tracedProcess) isZombie() bool { return len(p.threads) == 0 }
@@ -50,6 +50,7 @@ type tracee struct {
 	regs       unix.PtraceRegs // to run on with
 	inWait     bool            // it is in a call that timedWaits has noted
 	letRun     bool            // it had stopped at a bad place, and is not traced just now
+	wasForking bool            // when it was interrupted
 }
 
 // stopper stops a tree. All its methods run on the tracing thread.
@@ -105,12 +106,15 @@ func (s *stopper) stopTree(ctx context.Context) ([]*tracedProcess, error) {
 }
 
 func (s *stopper) stopChildren(ctx context.Context, parent *tracedProcess) (children []*tracedProcess, err error) {
+	if err := s.askDescendants(ctx, parent); err != nil {
+		return nil, err
+	}
 	for _, t := range parent.threads {
-		list, err := proc.Read(parent.pid, "task/"+strconv.Itoa(t.tid)+"/children")
+		pids, err := childrenOfThread(parent.pid, t.tid)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errTreeChanged, err)
 		}
-		for _, pid := range proc.Numbers(strings.Fields(list)) {
+		for _, pid := range pids {
 			p, err := s.stopProcess(ctx, pid)
 			if err != nil {
 				return nil, err
@@ -127,43 +131,29 @@ func (s *stopper) stopChildren(ctx context.Context, parent *tracedProcess) (chil
 
 // stopProcess returns nil if the process is gone, or in the middle of exiting.
 func (s *stopper) stopProcess(ctx context.Context, pid int) (*tracedProcess, error) {
-	if p := s.byPID[pid]; p != nil {
-		return p, nil
+	p, err := s.askProcess(ctx, pid)
+	if p == nil || err != nil {
+		return nil, err
 	}
-	state, err := proc.Status(pid)
-	if err != nil {
-		return nil, nil
-	}
-	p := &tracedProcess{pid: pid, innerID: state.Int("NSpid")}
-	if hasExited(state) {
-		if state.Int("Threads") <= 1 {
-			return p, nil
-		}
-		if s.leaderlessSince.IsZero() {
-			s.leaderlessSince = time.Now()
-		} else if time.Since(s.leaderlessSince) > leaderlessPatience {
-			return nil, unsupported("process %d, whose main thread has exited", p.innerID)
-		}
-		return nil, nil
-	}
-
-	s.byPID[pid] = p
-	// A listing can miss a thread while others exit; the count cannot.
-	for pause := newBackoff(ctx, s.init); len(p.threads) != state.Int("Threads") || len(p.threads) == 0; {
-		if err := s.stopThreads(pause, p); err != nil {
+	for pause := newBackoff(ctx, s.init); !p.isStill; {
+		if err := s.awaitThreads(pause, p); err != nil {
 			return nil, err
 		}
 		if len(p.threads) == 0 {
 			delete(s.byPID, pid)
 			return nil, nil
 		}
-		if state, err = proc.Status(pid); err != nil || p.threads[0].tid != pid || len(p.threads) > state.Int("Threads") {
+		// A listing can miss a thread while others exit; the count cannot.
+		state, err := proc.Status(pid)
+		if err != nil || p.threads[0].tid != pid || len(p.threads) > state.Int("Threads") {
 			return nil, errTreeChanged
 		}
-		if len(p.threads) != state.Int("Threads") {
-			if err := pause.wait(); err != nil {
-				return nil, err
-			}
+		if len(p.threads) == state.Int("Threads") {
+			p.isStill = true
+		} else if err := pause.wait(); err != nil {
+			return nil, err
+		} else if err := s.askThreads(ctx, p); err != nil {
+			return nil, err
 		}
 	}
 	return p, nil
@@ -179,28 +169,9 @@ func hasDied(tid int) bool {
 	return err != nil || hasExited(status)
 }
 
-// stopThreads stops the threads that exist now, and forgets those that exit first.
-func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
-	tids, _ := proc.List(p.pid, "task") // none if it is gone
-	known := len(p.threads)
+// awaitThreads forgets the threads that exit before they stop.
+func (s *stopper) awaitThreads(pause *backoff, p *tracedProcess) error {
 	defer reapMeanwhile(p.pid)()
-	// The leader is last: once it is traced, a signal that the process ignores can wake any other thread.
-	for _, tid := range slices.Backward(s.first) {
-		if tid != p.pid && slices.Contains(tids, tid) {
-			tids = append(tids, tid)
-		}
-	}
-	for _, tid := range slices.Backward(tids) {
-		if slices.ContainsFunc(p.threads, func(t *tracee) bool { return t.tid == tid }) {
-			continue
-		}
-		if err := s.interrupt(pause.ctx, p.pid, tid); errors.Is(err, errTreeChanged) && (hasDied(tid) || errors.Is(err, unix.ESRCH)) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid})
-	}
 	for {
 		p.threads = slices.DeleteFunc(p.threads, func(t *tracee) bool { return !t.stopped && s.pollForSave(t) != nil })
 		if !slices.ContainsFunc(p.threads, func(t *tracee) bool { return !t.stopped }) {
@@ -224,17 +195,6 @@ func (s *stopper) stopThreads(pause *backoff, p *tracedProcess) error {
 			}
 		}
 	}
-}
-
-// interrupt fails with ErrBusy or errTreeChanged.
-func (s *stopper) interrupt(ctx context.Context, pid, tid int) error {
-	err := s.interruptOutsideTransfer(ctx, tid)
-	if errors.Is(err, ErrInTransfer) {
-		s.first = append([]int{pid, tid}, s.first...)
-	} else if err != nil && !errors.Is(err, ErrBusy) { // it has died, or the thread of an abandoned freeze has not yet ended
-		return fmt.Errorf("%w: trace thread %d: %w", errTreeChanged, tid, err)
-	}
-	return err
 }
 
 // poll returns the thread's new stop, if it has one. An error means that it is dead.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -74,8 +72,8 @@ func descendantsOf(pid int) []int {
 func childrenOf(pid int) (children []int) {
 	tids, _ := proc.List(pid, "task")
 	for _, tid := range tids {
-		list, _ := proc.Read(pid, "task/"+strconv.Itoa(tid)+"/children")
-		children = append(children, proc.Numbers(strings.Fields(list))...)
+		own, _ := childrenOfThread(pid, tid)
+		children = append(children, own...)
 	}
 	return children
 }

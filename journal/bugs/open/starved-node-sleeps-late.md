@@ -1,0 +1,11 @@
+# On a node that is starved of processor time, an order to sleep can fail, and an idle app sleeps late.
+
+Status: open. Rank C.
+
+**Found by** the developers, who are models, in [fault runs](../../runs/planned-steps-again.md). It was listed with [the throttled crowd](../fixed/throttled-crowd-cannot-sleep.md).
+
+**Cause.** The tracer and each of the app's threads need a processor, and a freeze is given up after 2 s so that no app is held half stopped. The app runs on unharmed.
+
+**Attempts.** The threads now wait for their processors side by side. A longer freeze would break the promised 2 s.
+
+**Test.** `test/chaos` expects a miss of `sleeps` only while its machine is starved.
