@@ -237,9 +237,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [some-programs-get-no-image](bugs/open/some-programs-get-no-image.md) | C | A program that stays in a large blocking write, or that like Deno keeps SQLite open in `/tmp`, loses its memory at each sleep. | open |
 | [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. | partly fixed |
 | [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | partly fixed |
+| [starved-node-sleeps-late](bugs/open/starved-node-sleeps-late.md) | C | On a node that is starved of processor time, an order to sleep can fail, and an idle app sleeps late. | open |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
-| [throttled-crowd-cannot-sleep](bugs/open/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit cannot be put to sleep. | open |
 | [url-breaks-asyncpg](bugs/open/url-breaks-asyncpg.md) | C | In an image or a folder that is not built, SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable`. | partly fixed |
 
 ### Fixed
@@ -748,6 +748,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [supervisor-uses-apps-variables](bugs/fixed/supervisor-uses-apps-variables.md) | C | The workers' supervisor depended on the app's `PATH`, and overwrote some of its variables | fixed |
 | [surviving-token-loses-restored-app](bugs/fixed/surviving-token-loses-restored-app.md) | C | A token that outlasted its app's loss did not cover the restored app. | fixed |
 | [takeover-loses-device](bugs/fixed/takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data`. | fixed |
+| [throttled-crowd-cannot-sleep](bugs/fixed/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit could not be put to sleep. | fixed |
 | [traffic-takes-high-ports](bugs/fixed/traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | fixed |
 | [trap-caught-another-stack](bugs/fixed/trap-caught-another-stack.md) | C | The double activation test held a stack at the wrong step | closed |
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
