@@ -205,7 +205,7 @@ func TestARestoredTokenDoesNotCoverANamesNextOwner(t *testing.T) {
 	t.Parallel()
 	old, archive := startArchiving(t, harness.Options{Nodes: 1})
 	site := harness.Folder(t, map[string]string{"index.html": "hello"})
-	old.Deploy("blog", site)
+	old.Deploy("blog", site, "--cpus", "1")
 	token := old.Tidewell("tokens", "create", "ci", "--app", "shop,blog,planned")
 	old.Tidewell("destroy", "blog", "--yes")
 	old.Tidewell("domains", "add", "shop", "shop.example")
@@ -220,6 +220,10 @@ func TestARestoredTokenDoesNotCoverANamesNextOwner(t *testing.T) {
 	require.NoError(t, err)
 	limited := client.New(c.Live().API, token)
 	defer limited.Close()
+	digest, err := limited.UploadFolder(c.Context(), site, nil, nil)
+	require.NoError(t, err)
+	_, err = limited.Deploy(c.Context(), "blog", client.Change{Code: &client.Code{Bundle: digest, Static: "pages"}, CPUs: new(2.0)}, t.Output())
+	require.ErrorContains(t, err, "ceiling", "the destroyed app's comes back with the token")
 	for _, name := range []string{"planned", "blog", "shop"} {
 		c.Deploy(name, site)
 		if _, err = limited.Status(c.Context(), name); name == "planned" {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/known"
 	"tidewell/internal/user/client"
 	"tidewell/internal/user/procfile"
 	"tidewell/test/harness"
@@ -166,8 +165,15 @@ func othersFilesAndHigherLimitsAreRefused(t *testing.T, c *harness.Cluster) {
 	u.change.MemoryBytes = new(int64(512 << 20))
 	require.ErrorContains(t, u.deploy(c, u.change), "ceiling")
 	require.NoError(t, u.Destroy(c.Context(), u.name))
-	err = u.deploy(c, u.change)
-	known.Bug(t, "destroy-lifts-ceiling", func(t known.T) { require.ErrorContains(t, err, "ceiling") })
+	require.ErrorContains(t, u.deploy(c, u.change), "ceiling", "it outlasts the app")
+	u.change.MemoryBytes = nil
+	for range 2 {
+		require.NoError(t, u.deploy(c, u.change))
+		releases, err := u.Releases(c.Context(), u.name)
+		require.NoError(t, err)
+		require.EqualValues(t, 256<<20, releases[0].Limits.MemoryBytes)
+		require.NoError(t, u.Destroy(c.Context(), u.name))
+	}
 }
 
 func aBuildIsMeasuredAtItsEnd(t *testing.T, c *harness.Cluster) {
@@ -216,4 +222,28 @@ func TestARestartForgetsNoUploadOfALimitedToken(t *testing.T) {
 	c.Restart(c.Nodes[0])
 	_, err = limited.Deploy(c.Context(), "shop", client.Change{Code: &client.Code{Bundle: digest, Static: "pages"}}, t.Output())
 	require.NoError(t, err)
+}
+
+func TestAForkLeavesItsOwnCeilingAndNotItsParents(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	site := harness.Folder(t, map[string]string{"index.html": "hello"})
+	token := c.Tidewell("tokens", "create", "ci", "--app", "shop,preview")
+	cpusOfNewFork := func() float64 {
+		fork := c.Command("fork", "shop", "preview")
+		fork.Env = append(fork.Env, "TIDEWELL_TOKEN="+token)
+		said, err := fork.CombinedOutput()
+		require.NoError(t, err, "%s", said)
+		releases, err := c.API(c.Live()).Releases(c.Context(), "preview")
+		require.NoError(t, err)
+		return releases[0].Limits.CPUs
+	}
+	c.Deploy("shop", site, "--cpus", "1")
+	require.EqualValues(t, 1, cpusOfNewFork())
+	c.Tidewell("destroy", "preview", "--yes")
+	c.Deploy("shop", site, "--cpus", "3")
+	require.EqualValues(t, 3, cpusOfNewFork())
+	c.Deploy("preview", site, "--cpus", "2")
+	c.Tidewell("destroy", "preview", "--yes")
+	require.EqualValues(t, 2, cpusOfNewFork())
 }

@@ -33,6 +33,8 @@ const (
 func shardOf(key string) Shard {
 	if name, ok := strings.CutPrefix(key, tenureKeyPrefix); ok {
 		return ShardOfName(name)
+	} else if name, ok := strings.CutPrefix(key, ceilingKeyPrefix); ok {
+		return ShardOfName(name)
 	} else if retired, ok := strings.CutPrefix(key, retiredKeyPrefix); ok {
 		return shardOf(retired)
 	}

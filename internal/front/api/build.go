@@ -56,6 +56,11 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		held = append(held, current.Bundle)
 	}
 	name := r.PathValue("name")
+	if by.limited && current.Version == 0 {
+		if current.Ceiling, err = a.Cluster.Directory.Ceiling(r.Context(), name, entry.Tenure); err != nil {
+			return err
+		}
+	}
 	job := build.Job{App: name, Owner: cacheOwner(name, entry, by), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
 	if job.Release, err = asked.Change.Apply(current); err != nil {
 		return badRequest(err)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 
@@ -44,4 +45,79 @@ func (l limit[T]) apply(given, limited bool) error {
 		*l.wanted = most
 	}
 	return nil
+}
+
+// keepCeiling is for an app that is about to be destroyed.
+func (a *API) keepCeiling(ctx context.Context, id app.ID) error {
+	state, err := a.Stacks.Peek(id)
+	release, deployed := state.Release()
+	if err != nil || !deployed || state.Origin.Depth > 0 {
+		return err
+	}
+	return a.editKeptCeiling(ctx, id, func(app.Limits) app.Limits { return release.Ceiling })
+}
+
+// keepCeilingOfFork notes the operator's limits as they are given. A fork's release mixes them with its parent's, which must not outlast it.
+func (a *API) keepCeilingOfFork(call stackCall, next app.Release, change client.Change) error {
+	if call.limited || change.MemoryBytes == nil && change.DiskBytes == nil && change.CPUs == nil && change.Processes == nil {
+		return nil
+	} else if state, err := a.Stacks.Peek(call.id); err != nil || state.Origin.Depth == 0 {
+		return err
+	}
+	return a.editKeptCeiling(call.Context(), call.id, func(kept app.Limits) app.Limits {
+		_ = applyCeiling(&next, app.Release{Ceiling: kept}, change, false) // the operator is never refused
+		return next.Ceiling
+	})
+}
+
+// editKeptCeiling keeps only what is below the defaults.
+func (a *API) editKeptCeiling(ctx context.Context, id app.ID, edit func(kept app.Limits) app.Limits) error {
+	entry, err := a.Cluster.Directory.Lookup(ctx, id.Name())
+	if err != nil || entry.ID != id {
+		return err
+	}
+	kept, err := a.Cluster.Directory.Ceiling(ctx, id.Name(), entry.Tenure)
+	if err != nil {
+		return err
+	}
+	given := edit(kept)
+	return a.Cluster.Directory.KeepCeiling(ctx, id.Name(), entry.Tenure, app.Limits{
+		MemoryBytes: ifBelow(given.MemoryBytes, app.DefaultMemoryBytes), DiskBytes: ifBelow(given.DiskBytes, app.DefaultDiskBytes),
+		CPUs: given.CPUs, Processes: ifBelow(given.Processes, app.DefaultProcesses),
+	})
+}
+
+func ifBelow[T int | int64](value, bound T) T {
+	if value < bound {
+		return value
+	}
+	return 0
+}
+
+// keptCeiling returns the one that a destroyed app has left for the new app of a limited token.
+func (a *API) keptCeiling(call stackCall) (app.Limits, error) {
+	if !call.limited {
+		return app.Limits{}, nil
+	}
+	tenure, err := a.Cluster.Directory.Tenure(call.Context(), call.id.Name())
+	if err != nil {
+		return app.Limits{}, err
+	}
+	return a.Cluster.Directory.Ceiling(call.Context(), call.id.Name(), tenure)
+}
+
+// lowerTo puts a fork, which has its parent's limits and ceiling, under a kept ceiling too.
+func lowerTo(fork *app.Release, kept app.Limits) {
+	for _, l := range []*app.Limits{&fork.Limits, &fork.Ceiling} {
+		lower(&l.MemoryBytes, kept.MemoryBytes)
+		lower(&l.DiskBytes, kept.DiskBytes)
+		lower(&l.CPUs, kept.CPUs)
+		lower(&l.Processes, kept.Processes)
+	}
+}
+
+func lower[T int | int64 | float64](value *T, most T) {
+	if most != 0 {
+		*value = min(cmp.Or(*value, most), most)
+	}
 }

@@ -195,7 +195,15 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if next, err = change.Apply(base); err != nil {
 		return next, badRequest(err)
 	}
+	if current.Version == 0 {
+		if current.Ceiling, err = a.keptCeiling(call); err != nil {
+			return next, err
+		}
+	}
 	if err := applyCeiling(&next, current, change, call.limited); err != nil {
+		return next, err
+	}
+	if err := a.keepCeilingOfFork(call, next, change); err != nil {
 		return next, err
 	}
 	if change.NoStart && change.Code != nil && len(next.Migrate) > 0 {

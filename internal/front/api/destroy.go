@@ -49,12 +49,15 @@ func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
 	if call.deleted {
 		return Answer(w, struct{}{}, a.abandonApp(call.Context(), call.id))
 	}
-	return Answer(w, struct{}{}, a.destroyApp(call.Context(), call.id))
+	return Answer(w, struct{}{}, a.destroyApp(call.Context(), call.id, call.limited))
 }
 
 // destroyApp deletes the data before it frees the name, so that a failure leaves an
 // app that the user can still see and destroy again.
-func (a *API) destroyApp(ctx context.Context, id app.ID) error {
+func (a *API) destroyApp(ctx context.Context, id app.ID, limited bool) error {
+	if err := a.keepCeiling(ctx, id); err != nil && limited { // the operator must be able to empty full disks
+		return err
+	}
 	if err := verb.Destroy(ctx, a.Stacks, id); err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func (a *API) expire(ctx context.Context, id app.ID, due time.Time) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
 	defer cancel()
-	return a.destroyApp(ctx, id)
+	return a.destroyApp(ctx, id, false)
 }
 
 // finishExpiry frees the names of a fork whose data is deleted, in case its home did not get that far.

@@ -125,6 +125,11 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	if err := applyCeiling(&first, current, client.Change{}, call.limited); err != nil {
 		return origin, first, err
 	}
+	kept, err := a.keptCeiling(call)
+	if err != nil {
+		return origin, first, err
+	}
+	lowerTo(&first, kept)
 	defer a.Bundles.Hold(first.Bundle)()
 	replicas := a.Stacks.Replicas(call.id)
 	if _, err = a.Bundles.Ensure(ctx, first.Bundle, replicas); err == nil {

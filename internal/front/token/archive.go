@@ -42,7 +42,7 @@ func (s Store) Export(ctx context.Context, gaps *directory.Gaps) (exported [][]b
 			unread = append(unread, entry.Key)
 			return failure
 		}
-		found.Ended, found.Reached = map[string]uint64{}, map[string]app.ID{}
+		found.Ended, found.Reached, found.Ceilings = map[string]uint64{}, map[string]app.ID{}, map[string]app.Limits{}
 		found.Grant.Apps = slices.DeleteFunc(found.Grant.Apps, func(name string) bool {
 			holder, err := s.Directory.Lookup(ctx, name)
 			if errors.Is(err, directory.ErrNotFound) {
@@ -51,6 +51,10 @@ func (s Store) Export(ctx context.Context, gaps *directory.Gaps) (exported [][]b
 					return false
 				}
 				found.Ended[name] = found.Grant.Tenures[name]
+				ceiling, err := s.Directory.Ceiling(ctx, name, found.Ended[name])
+				if failure = errors.Join(failure, err); ceiling != (app.Limits{}) {
+					found.Ceilings[name] = ceiling
+				}
 				return true
 			}
 			if failure = errors.Join(failure, err); holder.Tenure != found.Grant.Tenures[name] {
@@ -180,6 +184,11 @@ func (s Store) importOne(ctx context.Context, from string, found stored, ownerOf
 	}
 	for name, tenure := range ended {
 		ended[name] = directory.EndedTenure(from, tenure)
+	}
+	for name, ceiling := range found.Ceilings {
+		if err := s.Directory.KeepCeiling(ctx, name, ended[name], ceiling); err != nil {
+			return err
+		}
 	}
 	found.Grant.Apps, found.Grant.Tenures = append(own, slices.Sorted(maps.Keys(ended))...), ended
 	return s.put(ctx, found.Grant, found.Hash)

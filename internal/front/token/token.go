@@ -65,6 +65,8 @@ type stored struct {
 	Ended map[string]uint64 `cbor:"4,keyasint,omitempty"`
 	// Reached has, in an export, the stack that the token was last seen to cover under each name.
 	Reached map[string]app.ID `cbor:"5,keyasint,omitempty"`
+	// Ceilings has, in an export, those that the apps of Ended have left.
+	Ceilings map[string]app.Limits `cbor:"6,keyasint,omitempty"`
 }
 
 // Store is the cluster's tokens.
