@@ -213,7 +213,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [destroy-lifts-ceiling](bugs/open/destroy-lifts-ceiling.md) | C | A limited token can destroy its app and deploy it again, and so get the default limits in place of lower ones. | open |
 | [equal-disks-move-stack](bugs/open/equal-disks-move-stack.md) | C | A large import on disks that are all equally slow can have its stack stopped as after a crash. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
@@ -648,6 +647,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
+| [destroy-lifts-ceiling](bugs/fixed/destroy-lifts-ceiling.md) | C | A limited token could destroy its app and deploy it again, and so get the default limits in place of lower ones. | fixed |
 | [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
 | [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
