@@ -36,7 +36,7 @@ type Release struct {
 	// ImageEnv is the environment of the image or the build, which Env overrides.
 	ImageEnv map[string]string `cbor:"14,keyasint,omitempty" json:"image_env,omitempty"`
 	// Persist and Scratch are folders of the release, by their paths in the sandbox, that the app may write to.
-	// The former are on its volume, and the latter in its /tmp.
+	// The former are on its volume, and the latter in its /tmp. A site only keeps them for the app's next server.
 	Persist []string `cbor:"90,keyasint,omitempty" json:"persist,omitempty" level:"5"`
 	Scratch []string `cbor:"91,keyasint,omitempty" json:"scratch,omitempty" level:"5"`
 

@@ -15,6 +15,9 @@ import (
 
 func foldersOf(release app.Release, bundleDir, workDir string) furnish.Job {
 	job := furnish.Job{Files: bundleDir, Bundle: release.Bundle, OwnRoot: release.OwnRoot, Persist: release.Persist, Scratch: release.Scratch}
+	if release.Static != "" {
+		job.Persist, job.Scratch = nil, nil
+	}
 	if app.Within(path.Dir(workDir), app.DataDir, app.TempDir) {
 		if job.WorkDir = workDir; app.InTemp(workDir) && app.Within(workDir, release.Persist...) {
 			job.WorkDir = app.PersistedAt(workDir)

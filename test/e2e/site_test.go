@@ -68,3 +68,16 @@ func aCheckoutIsWholeOrRefused(t *testing.T, c *harness.Cluster, name string) {
 	assert.Equal(t, "style", c.Get(c.Nodes[0], name, "/theme/a.css").Body, output)
 	assert.Equal(t, "draft", shellIn(t, dir, "cat site/index.html"))
 }
+
+func anAppOutlastsItsMaintenancePage(t *testing.T, c *harness.Cluster, name string) {
+	server := harness.Folder(t, map[string]string{"Procfile": "web: python3 -m http.server $PORT\n"})
+	page := harness.Folder(t, map[string]string{"index.html": "back soon"})
+	c.Deploy(name, server, "--persist", "uploads", "--scratch", "cache")
+	c.Tidewell("run", name, "--", "sh", "-c", "printf photo >uploads/a")
+	assert.NotContains(t, deployed(t, c, name, page), "no longer persisted")
+	c.Tidewell("rollback", name, "v2")
+	assert.Equal(t, "photo", c.Tidewell("run", name, "--", "cat", "/data/.persisted/app/uploads/a"))
+	c.Deploy(name, server)
+	assert.Equal(t, "photo", c.Get(c.Nodes[0], name, "/uploads/a").Body)
+	c.Tidewell("run", name, "--", "touch", "cache/a")
+}

@@ -15,7 +15,10 @@ import (
 // settleFolders makes sure that each writable folder can be mounted, and says which files the app will no longer see.
 // A rollback keeps what is persisted now, wherever the earlier release has that folder.
 func (a *API) settleFolders(next *app.Release, current app.Release, change client.Change, out io.Writer) error {
-	if len(next.Persist)+len(next.Scratch)+len(current.Persist) == 0 {
+	if next.Static != "" {
+		next.Persist, next.Scratch = current.Persist, current.Scratch
+		return nil
+	} else if len(next.Persist)+len(next.Scratch)+len(current.Persist) == 0 {
 		return nil
 	}
 	files, err := a.Bundles.OpenFiles(next.Bundle)
@@ -36,7 +39,7 @@ func (a *API) settleFolders(next *app.Release, current app.Release, change clien
 		inside := func(other string) bool { return app.Within(other, folder) }
 		wider.Persist = append(slices.DeleteFunc(slices.Clone(next.Persist), inside), folder)
 		wider.Scratch = slices.DeleteFunc(slices.Clone(next.Scratch), inside)
-		if change.Rollback != 0 && next.Static == "" && wider.CheckFolders() == nil && hasFolder(files, app.InBundle(folder, next.OwnRoot)) {
+		if change.Rollback != 0 && wider.CheckFolders() == nil && hasFolder(files, app.InBundle(folder, next.OwnRoot)) {
 			*next = wider
 		} else {
 			fmt.Fprintf(out, "%s is no longer persisted. Its files stay in %s, and a deploy with --persist %[1]s shows them again.\n", folder, app.PersistedAt(folder))
