@@ -75,9 +75,9 @@ func (w *writable) choose(p project, current app.Release, change *client.Change)
 			offered = slices.Concat(offered, kind.detected)
 		}
 		for _, name := range offered {
-			if len(next.Persist)+len(next.Scratch) < app.MaxFolders {
-				_ = w.add(kind.chosen, *kind.other, name) // it stays as the release has it, and the node names any that was persisted
-			}
+			if err := w.add(kind.chosen, *kind.other, name); err != nil && !app.Within(name, *kind.other...) && w.ownRoot {
+				fmt.Fprintf(os.Stderr, "Leaving %s as the image has it: %v\n", name, err)
+			} // the node names any that was persisted
 		}
 		if slices.Sort(*kind.chosen); len(*kind.chosen) > 0 {
 			fmt.Fprintf(os.Stderr, "%s: %s\n", kind.meaning, strings.Join(*kind.chosen, ", "))
@@ -85,6 +85,9 @@ func (w *writable) choose(p project, current app.Release, change *client.Change)
 	}
 	if w.chosen = slices.Concat(next.Persist, next.Scratch); len(w.chosen)+len(current.Persist)+len(current.Scratch) > 0 { // earlier nodes refuse the fields
 		change.Persist, change.Scratch = new(append([]string{}, next.Persist...)), new(append([]string{}, next.Scratch...))
+	}
+	if len(w.chosen) > app.MaxFolders {
+		return fmt.Errorf("%d folders in persist and scratch: the limit is %d; name a folder that holds several of them, or give --persist none --scratch none and then those that the app writes to", len(w.chosen), app.MaxFolders)
 	}
 	return next.CheckFolders()
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,4 +21,20 @@ func TestScratchTakesNoFolderOffThePersistedOnes(t *testing.T) {
 		require.NoError(t, choose(scratch, noFolders))
 	}
 	require.NoError(t, choose("var/cache"))
+}
+
+func TestNoFolderIsDroppedToFitTheLimit(t *testing.T) {
+	var many []string
+	for i := range app.MaxFolders {
+		many = append(many, fmt.Sprint("/srv/", i))
+	}
+	choose := func(kept, volumes []string, flags ...string) error {
+		w := writable{find: func(name string) (string, error) { return name, nil }, ownRoot: true, persist: volumes}
+		return w.choose(project{persist: listFolders(nil, flags)}, app.Release{Persist: kept}, &client.Change{})
+	}
+	require.ErrorContains(t, choose(nil, append(many, "/tmp/a")), "--persist none")
+	require.ErrorContains(t, choose(many, nil, "/a"), "--persist none")
+	require.NoError(t, choose(many, many))
+	require.NoError(t, choose(nil, append(many, "/tmp/a"), "/srv"))
+	require.NoError(t, choose(many, many, noFolders, "/a"))
 }
