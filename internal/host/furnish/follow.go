@@ -8,13 +8,14 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"syscall"
 
 	"tidewell/internal/app"
 )
 
-// follower keeps a persisted folder equal to the release's until the app writes anywhere in it. From then on it changes nothing there.
+// follower keeps a persisted folder equal to the release's until the app writes anywhere in it. From then on it changes no file there.
 type follower struct {
 	Job
 	files, data *os.Root
@@ -100,7 +101,10 @@ func (f *follower) followIn(folder string) error {
 			f.Owned = append(f.Owned, folder)
 		}
 		f.Stock.replace(folder, nil)
-		return f.putAside(folder, shipped)
+		if folder == app.DataDir {
+			err = f.makeVolumes(shipped)
+		}
+		return cmp.Or(err, f.putAside(folder, shipped))
 	case len(shipped.files()) == 0, maps.EqualFunc(shipped.files(), present.files(), item.looksLike):
 		// A release with no file there leaves what an earlier one brought along, such as old uploads.
 		return f.makeFolders(folder)
@@ -134,6 +138,28 @@ func (f *follower) makeFolders(folder string) error {
 			return nil
 		}
 		return makeFolderIfFree(f.data, placeOf(folder)+below)
+	})
+}
+
+// makeVolumes adds the folders in an image's /data that hold no file, as a VOLUME does, unless the app lacks the one above.
+func (f *follower) makeVolumes(shipped tree) error {
+	holdsFile := map[string]bool{}
+	for key := range shipped.files() {
+		for dir := path.Dir(pathOf(key)); !holdsFile[dir]; dir = path.Dir(dir) {
+			holdsFile[dir] = true
+		}
+	}
+	isThere := map[string]bool{app.DataDir: true}
+	return f.eachShipped(app.DataDir, func(_, below string, info fs.FileInfo) (err error) {
+		name := app.DataDir + below
+		if !info.IsDir() || !isThere[path.Dir(name)] {
+			return nil
+		} else if !holdsFile[name] {
+			err = makeFolderIfFree(f.data, onVolume(name))
+		}
+		found, _ := f.data.Lstat(onVolume(name))
+		isThere[name] = found != nil && found.IsDir()
+		return err
 	})
 }
 

@@ -327,3 +327,17 @@ func TestAFolderThatTheLiveReleaseLacksGetsItsFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "a=1", contents(data, persisted))
 }
+
+func TestANewVolumeIsMadeAmongTheAppsFiles(t *testing.T) {
+	files, data := newRoot(t), newRoot(t)
+	edit(t, data, ".", "old/a=x taken=x")
+	require.NoError(t, data.Symlink("/tmp", "linked"))
+	edit(t, files, "data/store", "base=1")
+	for _, volume := range []string{"new/deep", "old/new", "taken/new", "linked/new", "store/log"} {
+		edit(t, files, "data/"+volume, "")
+	}
+	require.NoError(t, Job{OwnRoot: true, Persist: []string{"/data"}}.do(files, data, nil, &strings.Builder{}))
+	require.DirExists(t, data.Name()+"/new/deep")
+	require.DirExists(t, data.Name()+"/old/new")
+	require.NoDirExists(t, data.Name()+"/store", "half of a store would pass for one")
+}
