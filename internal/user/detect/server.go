@@ -21,6 +21,9 @@ var (
 	scriptName = regexp.MustCompile(`\.[cm]?[jt]s$`)
 	// serverScript tells a server from a page's own script of the same name.
 	serverScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["']((node:)?(http[s2]?|net)|` + strings.Join(nodeServers, "|") + `)["']|\b(Bun|Deno)\.serve\(`)
+	// listeningScript is narrower: libraries for browsers may use Node's modules as clients.
+	listeningScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["'](express|fastify|koa|@hapi/hapi|hono|restify|polka|socket\.io|@nestjs/core|@adonisjs/core)["']|` +
+		`\b(Bun|Deno)\.serve\(|\bcreate(Secure)?Server\(`)
 	// hostedFunction is how a script in a functionFolder takes a request at Vercel, Netlify and their like.
 	hostedFunction = regexp.MustCompile(`(export default|module\.exports\s*=)[\w\s]*\(\s*req(uest)?\b|\bexports?[.\s][\w\s]*\b(handler|onRequest\w*|GET|POST)\s*[=(:]`)
 	functionFolder = regexp.MustCompile(`^(api|(netlify/)?functions)/`)
@@ -65,8 +68,10 @@ func (f *folder) serverSource(top string, enters, isForBrowsers func(name string
 	isServerScript := func(name string) bool {
 		if sourceName.MatchString(name) {
 			return serverLibrary.MatchString(f.scan(name))
-		} else if !scriptName.MatchString(name) || strings.Contains(path.Base(name), ".min.") || isForBrowsers(name) {
+		} else if !scriptName.MatchString(name) || strings.Contains(path.Base(name), ".min.") {
 			return false
+		} else if isForBrowsers(name) {
+			return serverScript.MatchString(f.scan(name)) && listeningScript.MatchString(f.code(name))
 		}
 		text := f.scan(name)
 		return serverScript.MatchString(text) || functionFolder.MatchString(name) && hostedFunction.MatchString(text)

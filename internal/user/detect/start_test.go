@@ -191,3 +191,15 @@ func TestOnlyTheBuildersModeCounts(t *testing.T) {
 	assert.Empty(t, p.modeOf("npm run test && vite build"))
 	assert.Equal(t, "staging", p.modeOf("npm run test && npm run site"))
 }
+
+func TestAServersScriptAmongThePagesIsNotPublished(t *testing.T) {
+	built := files{"index.html": "", "package.json": `{"devDependencies": {"vite": "5"}, "scripts": {"build": "vite build"}}`}
+	for _, site := range []files{built, {"public/index.html": ""}} {
+		expect(t, site, []expectation{
+			{files{"public/api.js": `const app = require("express")()`}, "a server's source"},
+			{files{"public/js/mail.mjs": "import http from 'node:http'\nhttp.createServer(send)"}, "a server's source"},
+			{files{"public/a.js": `Bun.serve({})`}, "a server's source"},
+			{files{"public/chat.js": `Socket = window.WebSocket || require("ws") // as in require("express")`}, "static="},
+		})
+	}
+}
