@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"tidewell/internal/app"
 	"tidewell/internal/store/confined"
 )
 
@@ -49,6 +50,9 @@ func watched(folders []string) []string {
 func (w *workspace) siteFolder(folders []string) (string, error) {
 	const advice = `name the site's folder with a line such as static = "dist" in tidewell.toml`
 	pages := frontPages(w.root, folders)
+	if _, err := w.root.Stat(path.Join(folders[0], app.OlderIndex)); err == nil && len(folders) == 1 {
+		return folders[0], nil
+	}
 	isBuilt := func(p frontPage) bool {
 		return !slices.Contains(w.uploaded, p) && !strings.HasPrefix(p.folder, "node_modules/")
 	}

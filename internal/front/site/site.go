@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,10 +86,10 @@ func (f Files) answer(w http.ResponseWriter, r *http.Request) error {
 	if app.IsHiddenInSite(name) {
 		return f.notFound(w, r)
 	}
-	index := path.Join(name, "index.html")
-	choices := []string{name, name + ".html", index}
+	indexes := []string{path.Join(name, "index.html"), path.Join(name, app.OlderIndex)}
+	choices := append([]string{name, name + ".html"}, indexes...)
 	if isFolder {
-		choices = []string{index}
+		choices = indexes
 	}
 	if f.IsApp && (path.Ext(name) == "" || strings.Contains(r.Header.Get("Accept"), "text/html")) {
 		choices = append(choices, app.FallbackPage, "index.html")
@@ -101,11 +102,14 @@ func (f Files) answer(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		defer file.Close()
-		if choice == index && !isFolder { // its relative links need the slash
+		if slices.Contains(indexes, choice) && !isFolder { // its relative links need the slash
 			http.Redirect(w, r, (&url.URL{Path: asked + "/", RawQuery: r.URL.RawQuery}).String(), http.StatusMovedPermanently)
 			return nil
 		}
 		w.Header().Set("Content-Type", typeOf(choice, file))
+		if isPackedPicture(choice, file) {
+			w.Header().Set("Content-Encoding", "gzip")
+		}
 		w.Header().Set("ETag", fmt.Sprintf("%q", f.Version))
 		http.ServeContent(w, r, choice, time.Time{}, file) // a rollback would make a time go back
 		return nil

@@ -51,3 +51,22 @@ func TestPathsLeadToFilesWithinTheSite(t *testing.T) {
 	require.Equal(t, "206 nd", ask(pages, "GET", "/", "Range", "bytes=1-2"))
 	require.Contains(t, ask(pages, "POST", "/"), "405")
 }
+
+func TestOlderNamesOfPagesAndPicturesAreKnown(t *testing.T) {
+	const packed = "\x1f\x8b\x08"
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(dir+"/old", 0o755))
+	for name, text := range map[string]string{"index.html": "new", "index.htm": "", "old/index.htm": "old", "a.svgz": packed, "plain.svgz": "<svg/>", "a.gz": packed} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644))
+	}
+	files := stored(t, dir)
+	for path, want := range map[string][]string{
+		"/": {"new", types[".html"], ""}, "/old/": {"old", types[".html"], ""},
+		"/a.svgz": {packed, "image/svg+xml", "gzip"}, "/plain.svgz": {"<svg/>", "image/svg+xml", ""}, "/a.gz": {packed, "application/gzip", ""},
+	} {
+		w := httptest.NewRecorder()
+		files.ServeHTTP(w, httptest.NewRequest("GET", path, nil))
+		require.Equal(t, want, []string{w.Body.String(), w.Header().Get("Content-Type"), w.Header().Get("Content-Encoding")}, path)
+	}
+	require.HTTPRedirect(t, files.ServeHTTP, "GET", "/old", nil)
+}

@@ -17,7 +17,7 @@ var types = map[string]string{
 	".csv": "text/csv" + inUTF8, ".ics": "text/calendar" + inUTF8, ".vtt": "text/vtt" + inUTF8, ".vcf": "text/vcard" + inUTF8, ".xml": "text/xml" + inUTF8,
 	".json": "application/json", ".map": "application/json", ".jsonld": "application/ld+json", ".geojson": "application/geo+json", ".webmanifest": "application/manifest+json",
 	".xhtml": "application/xhtml+xml", ".xsl": "application/xslt+xml", ".rss": "application/rss+xml", ".atom": "application/atom+xml",
-	".svg": "image/svg+xml", ".png": "image/png", ".apng": "image/apng", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".gif": "image/gif", ".webp": "image/webp",
+	".svg": "image/svg+xml", ".svgz": "image/svg+xml", ".png": "image/png", ".apng": "image/apng", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".gif": "image/gif", ".webp": "image/webp",
 	".avif": "image/avif", ".jxl": "image/jxl", ".heic": "image/heic", ".tif": "image/tiff", ".tiff": "image/tiff", ".ico": "image/vnd.microsoft.icon",
 	".woff": "font/woff", ".woff2": "font/woff2", ".ttf": "font/ttf", ".otf": "font/otf", ".gltf": "model/gltf+json", ".glb": "model/gltf-binary",
 	".mp4": "video/mp4", ".m4v": "video/mp4", ".m4s": "video/iso.segment", ".webm": "video/webm", ".ogv": "video/ogg", ".mov": "video/quicktime", ".ts": "video/mp2t",
@@ -47,6 +47,10 @@ func typeOf(name string, content io.ReaderAt) string {
 		}
 	}
 	return known
+}
+
+func isPackedPicture(name string, content io.ReaderAt) bool {
+	return strings.EqualFold(path.Ext(name), ".svgz") && strings.HasPrefix(string(headOf(content)), "\x1f\x8b")
 }
 
 func headOf(content io.ReaderAt) []byte {

@@ -30,7 +30,7 @@ func (f *folder) namedSite(present []language, version string, given Given) (App
 	if slices.ContainsFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle }) {
 		found.Web, found.Release, found.Static, found.Plan.Publish = "", "", cmp.Or(found.Static, app.StaticPages), []string{site}
 		return found, nil
-	} else if f.first(path.Join(site, "index.html")) == "" {
+	} else if f.first(path.Join(site, "index.html"), path.Join(site, app.OlderIndex)) == "" {
 		return App{}, fmt.Errorf(`%s has no index.html: name the site's folder, or add a line such as build = "make site" to tidewell.toml`, filepath.Join(f.dir, site))
 	}
 	return f.plainSite(site), nil
