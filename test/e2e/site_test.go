@@ -42,7 +42,9 @@ func aBuildGetsItsProductionVariables(t *testing.T, c *harness.Cluster, name str
 	shellIn(t, dir, "echo VITE_NAME=store >>live") // the app has kept the value of .env
 	c.Deploy(name, dir, "--static", ".")
 	assert.Equal(t, "live store", c.Get(c.Nodes[0], name, "/").Body)
-	shellIn(t, dir, "sed -i 's/sh build/: vite build --mode staging; & staging/' package.json; echo VITE_API=stage >.env.staging")
+	shellIn(t, dir, "sed -i 's/sh build/& staging --mode staging/' package.json; echo VITE_API=stage >.env.staging")
+	assert.Contains(t, c.Refused("deploy", name, dir, "--static", "."), "-e VITE_API=")
+	shellIn(t, dir, "sed -i 's/sh build/: vite build --mode staging; &/' package.json")
 	c.Deploy(name, dir, "--static", ".")
 	assert.Equal(t, "stage shop", c.Get(c.Nodes[0], name, "/").Body)
 }
@@ -80,4 +82,16 @@ func anAppOutlastsItsMaintenancePage(t *testing.T, c *harness.Cluster, name stri
 	c.Deploy(name, server)
 	assert.Equal(t, "photo", c.Get(c.Nodes[0], name, "/uploads/a").Body)
 	c.Tidewell("run", name, "--", "touch", "cache/a")
+}
+
+func aSitesFolderIsNotGuessed(t *testing.T, c *harness.Cluster, name string) {
+	dir := harness.Folder(t, map[string]string{
+		"package.json": `{"scripts": {"build": "sh make"}}`, "make": "mkdir out; printf report >out/index.html", "public/index.html": "home", "old/index.htm": "old",
+	})
+	assert.Contains(t, c.Refused("deploy", name, dir), `static = "public"`)
+	harness.WriteFiles(t, dir, map[string]string{"make": "cp -r public out; printf made >out/a.js"})
+	c.Deploy(name, dir)
+	assert.Equal(t, "made", c.Get(c.Nodes[0], name, "/a.js").Body)
+	c.Deploy(name, dir, "--static", "old")
+	assert.Equal(t, "old", c.Get(c.Nodes[0], name, "/").Body)
 }

@@ -98,6 +98,9 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 	}
 	change.Code = code
 	yieldToProduction(v.Folder, p, found, current, change)
+	if err := checkModes(v.Folder, p, found, current, *change); err != nil {
+		return err
+	}
 	addSecret(found, current, change)
 	if found.Static == "" {
 		folders := writable{find: inFolder(v.Folder), persist: found.Persist, scratch: found.Scratch}

@@ -60,10 +60,9 @@ func yieldToProduction(folder string, p project, found detect.App, current app.R
 	}
 	change.FileEnv = maps.Clone(change.FileEnv)
 	for _, key := range slices.Sorted(maps.Keys(production)) {
-		isRead := func(prefix string) bool { return found.Static != "" || strings.HasPrefix(key, prefix) }
 		if value, isSet := p.dotenv[key]; !isSet || value == production[key] {
 			continue
-		} else if !slices.ContainsFunc(found.ProductionNames, isRead) {
+		} else if !toolsRead(found, key) {
 			fmt.Fprintf(os.Stderr, "Taking %s from .env: give --env-file %s if that one is meant.\n", key, filepath.Join(folder, name))
 			continue
 		}
@@ -75,6 +74,32 @@ func yieldToProduction(folder string, p project, found detect.App, current app.R
 			change.UnsetEnv = append(change.UnsetEnv, key)
 		}
 	}
+}
+
+// checkModes refuses a value of .env that would overrule a mode's file, if nothing tells whether the build is in that mode.
+func checkModes(folder string, p project, found detect.App, current app.Release, change client.Change) error {
+	uploaded, _ := bundle.Without(bundle.DirFS(folder), p.config.Exclude) // the upload meets the same error
+	for _, mode := range found.PossibleModes {
+		name := ".env." + mode
+		if _, err := fs.Stat(uploaded, name); err != nil {
+			continue
+		}
+		ofMode, _ := readFile(filepath.Join(folder, name), procfile.ParseEnv) // which only the builder need understand
+		for _, key := range slices.Sorted(maps.Keys(ofMode)) {
+			value, isSet := p.dotenv[key]
+			_, isGiven := change.SetEnv[key]
+			sent, isSent := change.FileEnv[key]
+			wins := isSet && isSent && sent == value && !isGiven && !slices.Contains(change.Overruled(current), key)
+			if wins && value != ofMode[key] && toolsRead(found, key) {
+				return fmt.Errorf("%s differs in .env and %s, and the build may be in that mode: choose its value with -e %[1]s=VALUE, or its file with --env-file", key, name)
+			}
+		}
+	}
+	return nil
+}
+
+func toolsRead(found detect.App, key string) bool {
+	return slices.ContainsFunc(found.ProductionNames, func(prefix string) bool { return found.Static != "" || strings.HasPrefix(key, prefix) })
 }
 
 // isTracked needs git only within a work tree.

@@ -62,8 +62,9 @@ type App struct {
 	SecretUnless []string
 	// ProductionNames are the beginnings of the variables for which its tools put .env.production before .env.
 	ProductionNames []string
-	// Mode is what its build names in the place of "production", if anything.
-	Mode string
+	// Mode is what its build names in the place of "production", if anything. It may be any of PossibleModes, if the folder does not tell.
+	Mode          string
+	PossibleModes []string
 	// Persist and Scratch are the folders that its framework writes to.
 	Persist, Scratch []string
 
@@ -71,6 +72,8 @@ type App struct {
 	Static string
 	// Dockerfile is to be built by the client.
 	Dockerfile string
+
+	ownPages string // the folder that has a front page before an unknown tool builds the site
 }
 
 // language is one that can be detected.
@@ -126,6 +129,8 @@ func (f *folder) detect(given Given) (App, error) {
 			if name := f.serverSourceAmongAssets(); name != "" {
 				return App{}, fmt.Errorf(`the site's build would publish %s, which may be a server's source: remove it, create a Procfile, `+
 					`or add static = %q to tidewell.toml to publish it`, filepath.Join(f.dir, name), found.Plan.Publish[0])
+			} else if found.ownPages != "" {
+				found.Plan.Steps = append(found.Plan.Steps, noRivalOf(found.ownPages, found.Plan.Publish))
 			}
 		}
 		if found.Web != "" || found.Static != "" {
@@ -251,14 +256,18 @@ func (f *folder) planFor(l language, version string, given Given) App {
 	}
 	if given.Build != "" {
 		found.Plan.Steps = slices.DeleteFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle })
-		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: given.Build})
+		at := len(found.Plan.Steps)
+		if at > 0 && found.Plan.Steps[at-1].Title == fallbackTitle {
+			at--
+		}
+		found.Plan.Steps = slices.Insert(found.Plan.Steps, at, plan.Step{Title: buildTitle, Command: given.Build})
 	}
 	found.Plan.Env = merged(map[string]string{"XDG_CACHE_HOME": cache}, found.Plan.Env)
 	found.Exclude = append(found.Exclude, "/"+plan.OwnFolder, "/.env*.local")
 	return found
 }
 
-const installTitle, buildTitle = "Install", "Build"
+const installTitle, buildTitle, fallbackTitle = "Install", "Build", "Name the fallback"
 
 var asSecond = Given{Web: "none", isSecond: true}
 

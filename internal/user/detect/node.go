@@ -140,24 +140,6 @@ var envReaders = map[string]string{
 	"vite": "VITE_", "astro": "PUBLIC_", "@sveltejs/kit": "PUBLIC_", "@rsbuild/core": "PUBLIC_", "react-scripts": "REACT_APP_", "@vue/cli-service": "VUE_APP_", "next": "", "dotenv-flow": "",
 }
 
-var modeFlag = regexp.MustCompile(`\b(?:vite|astro|rsbuild|vue-cli-service)\s(?:[^&|;]*\s)?(?:--mode|-m)[ =]+["']?([\w.-]+)`)
-
-// modeOf returns the mode that a command gives, itself or through the scripts that it names.
-func (p packageJSON) modeOf(command string) string {
-	commands := []string{command}
-	for i := 0; i < len(commands); i++ {
-		if match := modeFlag.FindStringSubmatch(commands[i]); match != nil {
-			return match[1]
-		}
-		for _, word := range strings.Fields(commands[i]) {
-			if script := p.script(word); !slices.Contains(commands, script) {
-				commands = append(commands, script)
-			}
-		}
-	}
-	return ""
-}
-
 func planNode(f *folder, given Given) App {
 	p := readPackage(f)
 	m := managerOf(f, p)
@@ -195,7 +177,7 @@ func planNode(f *folder, given Given) App {
 			found.ProductionNames = append(found.ProductionNames, prefix)
 		}
 	}
-	found.Mode = p.modeOf(cmp.Or(given.Build, p.script(p.buildScript())))
+	found.Mode, found.PossibleModes = f.modeOf(p, cmp.Or(given.Build, p.script(p.buildScript())))
 	if given.Web == "" {
 		startNode(f, p, &found, m.name, usesPnP)
 	}

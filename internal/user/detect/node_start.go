@@ -103,6 +103,7 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 			}
 		} else if pages := f.siteFolder(); pages != "" && builds && !f.hasServer() {
 			site(ownScript(pages))
+			found.ownPages = pages
 		}
 	}
 }
@@ -116,6 +117,15 @@ func ownScript(pages string) siteBuilder {
 	return siteBuilder{name: "its build script", kind: app.StaticPages, publish: publish}
 }
 
+// noRivalOf fails a build that leaves another front page than the one in pages: either may be the site's, and the other a template or a report.
+func noRivalOf(pages string, folders []string) plan.Step {
+	return plan.Step{
+		Title:   "Find the site",
+		Command: "for dir in " + strings.Join(folders, " ") + "; do test ! -e $dir/index.html || test ! -e " + pages + "/index.html || cmp $dir/index.html " + pages + "/index.html || exit; done",
+		Advice:  `two folders have different front pages, so name the site's with a line such as static = "` + pages + `" in tidewell.toml`,
+	}
+}
+
 // followStaticAdapter reads where SvelteKit puts its pages, and which of them draws those that have no file.
 func followStaticAdapter(f *folder, found *App) {
 	config := f.code(f.first(f.glob("svelte.config.*[jt]s", "vite.config.*[jt]s")...))
@@ -125,7 +135,7 @@ func followStaticAdapter(f *folder, found *App) {
 		return
 	}
 	if found.Static = app.StaticApp; fallback != "index.html" {
-		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: "Name the fallback",
+		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: fallbackTitle,
 			Command: "cd " + quoted(pages) + " && for page in " + app.FallbackPage + " index.html; do test -e $page || cp " + quoted(fallback) + " $page; done"})
 	}
 }

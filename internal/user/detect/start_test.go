@@ -203,3 +203,21 @@ func TestAServersScriptAmongThePagesIsNotPublished(t *testing.T) {
 		})
 	}
 }
+
+func TestABuildCommandComesBeforeTheStepThatNeedsItsPages(t *testing.T) {
+	project := files{"package.json": `{"devDependencies": {"@sveltejs/adapter-static": "3"}, "scripts": {"build": "b"}}`, "svelte.config.js": "adapter({fallback: 'app.html'})"}
+	assert.Contains(t, describe(t, Given{Build: "make"}, project), "make; cd build")
+}
+
+func TestAModeThatAWrapperMayPassOnIsSeen(t *testing.T) {
+	f := &folder{FS: fstest.MapFS{
+		".env.stage": {}, ".env.test": {}, "fixed.sh": {Data: []byte("vite build --mode stage # not --mode test")},
+		"given.sh": {Data: []byte(`vite build --mode "$1"`)}, "make.js": {Data: []byte("build({mode: 'stage'})")},
+	}}
+	for _, command := range []string{"./fixed.sh", "sh given.sh stage", "node make.js", "npm test && npm run inner -- --mode stage"} {
+		_, possible := f.modeOf(packageJSON{}, command)
+		assert.Equal(t, []string{"stage"}, possible, command)
+	}
+	_, possible := f.modeOf(packageJSON{}, "npm test && vite build")
+	assert.Empty(t, possible)
+}
