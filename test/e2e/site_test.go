@@ -42,8 +42,8 @@ func aBuildGetsItsProductionVariables(t *testing.T, c *harness.Cluster, name str
 	shellIn(t, dir, "echo VITE_NAME=store >>live") // the app has kept the value of .env
 	c.Deploy(name, dir, "--static", ".")
 	assert.Equal(t, "live store", c.Get(c.Nodes[0], name, "/").Body)
-	shellIn(t, dir, "sed -i 's/sh build/& staging --mode staging/' package.json; echo VITE_API=stage >.env.staging")
-	assert.Contains(t, c.Refused("deploy", name, dir, "--static", "."), "-e VITE_API=")
+	shellIn(t, dir, "sed -i 's/sh build/& staging --mode staging/' package.json; echo VITE_API=stage >.env.staging; echo VITE_KEY=a >>.env; echo VITE_KEY=b >>.env.staging")
+	assert.Contains(t, c.Refused("deploy", name, dir, "--static", "."), "-e VITE_KEY=")
 	shellIn(t, dir, "sed -i 's/sh build/: vite build --mode staging; &/' package.json")
 	c.Deploy(name, dir, "--static", ".")
 	assert.Equal(t, "stage shop", c.Get(c.Nodes[0], name, "/").Body)

@@ -76,7 +76,7 @@ func yieldToProduction(folder string, p project, found detect.App, current app.R
 	}
 }
 
-// checkModes refuses a value of .env that would overrule a mode's file, if nothing tells whether the build is in that mode.
+// checkModes refuses a variable of .env that would get a wrong value in a mode that the build may be in.
 func checkModes(folder string, p project, found detect.App, current app.Release, change client.Change) error {
 	uploaded, _ := bundle.Without(bundle.DirFS(folder), p.config.Exclude) // the upload meets the same error
 	for _, mode := range found.PossibleModes {
@@ -85,13 +85,16 @@ func checkModes(folder string, p project, found detect.App, current app.Release,
 			continue
 		}
 		ofMode, _ := readFile(filepath.Join(folder, name), procfile.ParseEnv) // which only the builder need understand
-		for _, key := range slices.Sorted(maps.Keys(ofMode)) {
-			value, isSet := p.dotenv[key]
+		for _, key := range slices.Sorted(maps.Keys(p.dotenv)) {
 			_, isGiven := change.SetEnv[key]
-			sent, isSent := change.FileEnv[key]
-			wins := isSet && isSent && sent == value && !isGiven && !slices.Contains(change.Overruled(current), key)
-			if wins && value != ofMode[key] && toolsRead(found, key) {
-				return fmt.Errorf("%s differs in .env and %s, and the build may be in that mode: choose its value with -e %[1]s=VALUE, or its file with --env-file", key, name)
+			fromFile, isKnown := current.EnvFromFile[key]
+			isKept := isKnown && !fromFile
+			got, wanted := cmp.Or(change.FileEnv[key], ofMode[key]), p.dotenv[key]
+			if value, isSet := ofMode[key]; isSet {
+				wanted = value
+			}
+			if got != wanted && toolsRead(found, key) && !isGiven && !isKept {
+				return fmt.Errorf("%s depends on whether the build reads %s, which its scripts do not tell: choose its value with -e %[1]s=VALUE, or its file with --env-file", key, name)
 			}
 		}
 	}

@@ -36,5 +36,5 @@ func (f *folder) modeOf(p packageJSON, command string) (mode string, possible []
 			possible = append(possible, words...)
 		}
 	}
-	return "", slices.DeleteFunc(possible, func(mode string) bool { return f.first(".env."+mode) == "" })
+	return "", slices.DeleteFunc(possible, func(mode string) bool { return mode == "production" || f.first(".env."+mode) == "" })
 }

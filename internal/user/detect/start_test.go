@@ -188,8 +188,8 @@ func TestOnlyWhatIsUploadedCountsAsAServerWhateverItsFolderIsCalled(t *testing.T
 
 func TestOnlyTheBuildersModeCounts(t *testing.T) {
 	p := packageJSON{Scripts: map[string]any{"test": "vitest --mode test", "site": "vite build -m staging"}}
-	assert.Empty(t, p.modeOf("npm run test && vite build"))
-	assert.Equal(t, "staging", p.modeOf("npm run test && npm run site"))
+	assert.Empty(t, sureMode(p, "npm run test && vite build"))
+	assert.Equal(t, "staging", sureMode(p, "npm run test && npm run site"))
 }
 
 func TestAServersScriptAmongThePagesIsNotPublished(t *testing.T) {
@@ -220,4 +220,9 @@ func TestAModeThatAWrapperMayPassOnIsSeen(t *testing.T) {
 	}
 	_, possible := f.modeOf(packageJSON{}, "npm test && vite build")
 	assert.Empty(t, possible)
+}
+
+func sureMode(p packageJSON, command string) string {
+	mode, _ := (&folder{FS: fstest.MapFS{}}).modeOf(p, command)
+	return mode
 }
