@@ -295,6 +295,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [destroy-on-full-disks-not-fenced](bugs/fixed/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app could serve again, and was deleted when the cut healed. | fixed |
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
+| [express-script-is-published](bugs/fixed/express-script-is-published.md) | A | A site published an Express script that lay in `public`. | fixed |
 | [failed-rewind-comes-later](bugs/fixed/failed-rewind-comes-later.md) | A | A rewind that had failed happened seconds later | fixed |
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
 | [flask-skips-its-wsgi-file](bugs/fixed/flask-skips-its-wsgi-file.md) | A | A Flask app was started by its bare factory, without the settings of its `wsgi.py`. | fixed |
@@ -497,6 +498,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [release-command-files-lost](bugs/fixed/release-command-files-lost.md) | B | A release could outlast the files that its release command had written | fixed |
 | [removed-domain-returns](bugs/fixed/removed-domain-returns.md) | B | A removed domain came back after `destroy` and `restore-cluster --app`. | fixed |
 | [repeated-fork-takes-used-fork](bugs/fixed/repeated-fork-takes-used-fork.md) | B | A repeated `fork` reported success for a fork that had been written to. | fixed |
+| [report-replaces-site](bugs/fixed/report-replaces-site.md) | B | A site in `public` whose build also wrote `out/index.html` had `out` published. | fixed |
 | [request-overtakes-timer-query](bugs/fixed/request-overtakes-timer-query.md) | B | The first request after a wake overtook a due timer that waited for a query, and got the old value. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
@@ -504,6 +506,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [scripts-differ-from-a-clone](bugs/fixed/scripts-differ-from-a-clone.md) | B | A Node app's scripts lacked npm's variables, and the tools of a nested project. | fixed |
+| [seventeenth-volume-is-dropped](bugs/fixed/seventeenth-volume-is-dropped.md) | B | An image's 17th `VOLUME` was dropped with no word. | fixed |
 | [shared-files-look-changed](bugs/fixed/shared-files-look-changed.md) | B | A deploy makes a running app's files look changed, and locks on a runtime's files cross apps. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
 | [sidekiq-8-job-frozen](bugs/fixed/sidekiq-8-job-frozen.md) | B | Since Sidekiq 8.1.2, a job that has just begun is frozen with no wake. | fixed |
@@ -519,6 +522,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [small-state-dropped](bugs/fixed/small-state-dropped.md) | B | A sleep silently dropped empty packets, a UDP error, multicast groups, socket filters and a folder's attributes. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
+| [static-page-drops-folders](bugs/fixed/static-page-drops-folders.md) | B | After a static maintenance page, an app's next deploy had lost its `--persist`. | fixed |
 | [stricter-detection-misjudges](bugs/fixed/stricter-detection-misjudges.md) | B | Stricter detection served a mock in place of a Flask factory, started FastAPI as WSGI, and refused a site with PDF.js. | fixed |
 | [tenants-spend-certificate-orders](bugs/fixed/tenants-spend-certificate-orders.md) | B | Five or six apps with failing domains could spend all of the cluster's orders at the certificate issuer. | fixed |
 | [tmp-library-swapped](bugs/fixed/tmp-library-swapped.md) | B | After a wake, `dlopen` of a library in `/tmp` could return another one. | fixed |
@@ -528,6 +532,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
+| [wrapper-hides-mode](bugs/fixed/wrapper-hides-mode.md) | B | `.env` overruled the file of a `--mode` that only a wrapper script passes on. | fixed |
 | [yarn-keeps-old-archive](bugs/fixed/yarn-keeps-old-archive.md) | B | With Yarn 1, a redeploy ran the old code of a local archive that had changed. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
@@ -694,6 +699,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
+| [new-volume-in-used-data](bugs/fixed/new-volume-in-used-data.md) | C | An app that had files in `/data` did not get an image's new `VOLUME` there. | fixed |
 | [node-command-refuses-database](bugs/fixed/node-command-refuses-database.md) | C | With `sslmode=require`, Node's driver failed in a `release:` line and in `run`. | fixed |
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
 | [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
@@ -732,6 +738,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-disk-looks-empty](bugs/fixed/shared-disk-looks-empty.md) | C | Where several nodes shared a disk that other data had nearly filled, replicas went on moving to it until it was cramped. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
+| [site-lacks-older-names](bugs/fixed/site-lacks-older-names.md) | C | A site gave 404 for a folder with an `index.htm`, and sent `.svgz` as an archive. | fixed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-poller-job-left](bugs/fixed/slow-poller-job-left.md) | C | An app fell asleep over a due job if its Sidekiq polled less than once a minute. | fixed |
