@@ -25,4 +25,8 @@ const (
 	Lease  Guard = "lease"  // an added domain is confirmed once no node goes by its last holder
 	Rank   Guard = "rank"   // a short disk drops only automatic points
 	Upload Guard = "upload" // a point is called archived once it is uploaded
+
+	Refusal  Guard = "refusal"  // a refusal is sent as soon as it is decided
+	Answer   Guard = "answer"   // a request that has failed is told so
+	Takeover Guard = "takeover" // a new home claims its stack without delay
 )

@@ -13,6 +13,9 @@ func HitFor(_, _ string) {}
 // Removed reports whether a test took the guard out.
 func Removed(Guard) bool { return false }
 
+// DelayWithout waits if a test took the guard out.
+func DelayWithout(Guard, time.Duration) {}
+
 // Overslept returns how much longer than it was a test makes each sleep seem.
 func Overslept() time.Duration { return 0 }
 

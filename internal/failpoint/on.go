@@ -85,6 +85,13 @@ func holdWhileExists(path string, limit time.Duration) {
 // Removed reports whether a test took the guard out.
 func Removed(g Guard) bool { return g == removed }
 
+// DelayWithout waits if a test took the guard out.
+func DelayWithout(g Guard, delay time.Duration) {
+	if Removed(g) {
+		time.Sleep(delay)
+	}
+}
+
 // Overslept returns how much longer than it was a test makes each sleep seem, by $TIDEWELL_OVERSLEPT.
 func Overslept() time.Duration {
 	extra, _ := time.ParseDuration(os.Getenv("TIDEWELL_OVERSLEPT"))

@@ -339,8 +339,11 @@ A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB
 | `lease` | `names` |
 | `rank` | `marks-kept` |
 | `upload` | `archive` |
+| `refusal`: each 503 comes a second later | `refusal-time` |
+| `takeover`: a new home waits 10 s | `takeover` |
+| `answer`: a failed request is told nothing | `outcomes` |
 
-The last six need [loads of their own](checker-kinds.md), and run under the tag `long`.
+The first four run in CI, and the others under the tag `long`. Six of those need [loads of their own](checker-kinds.md). A report counts only if it would fail a test: a miss that starvation excuses does not.
 
 ## Promises that other tests cover
 

@@ -184,7 +184,11 @@ func requireReported(t *testing.T, guard, flags, breaks string) {
 		_, _ = r.Process.Kill(), r.Wait()
 		assert.Eventually(t, r.removeDir, harness.Patience, pollEvery, "the nodes end with the run")
 	}()
-	require.Eventually(t, func() bool { return len(r.verdicts()[breaks].Violations) > 0 }, 2*harness.Patience, pollEvery)
+	require.Eventually(t, func() bool {
+		var got failures
+		judge(&got, r.verdicts()[breaks])
+		return got.text != ""
+	}, 2*harness.Patience, pollEvery, "no test would fail on %s", breaks)
 
 	report, err := exec.Command(r.tidelab, "chaos", "check", r.record).Output()
 	require.Error(t, err)

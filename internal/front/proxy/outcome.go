@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
+	"tidewell/internal/failpoint"
 	"tidewell/internal/front/line"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
@@ -89,6 +91,7 @@ func (x *exchange) isAbandoned() bool {
 // fail answers a request that the app did not. The text names no internals, as anyone
 // may read it; the node's log has the cause.
 func (x *exchange) fail(err error) Outcome {
+	failpoint.DelayWithout(failpoint.Answer, time.Minute)
 	switch {
 	case !wasNotSent(err):
 		return x.answer(Unknown, http.StatusBadGateway, "The app or its node failed before it answered. The request may have taken effect.")
@@ -112,6 +115,9 @@ func (x *exchange) fail(err error) Outcome {
 		reason = "Two copies of the app's data differ, and its operator must choose one."
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		reason = "The app is not ready yet."
+	}
+	if !x.forEntry {
+		failpoint.DelayWithout(failpoint.Refusal, time.Second)
 	}
 	return x.answer(Refused, http.StatusServiceUnavailable, reason+" The request did not reach it, and can be sent again.")
 }

@@ -108,6 +108,9 @@ func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (er
 		}()
 	}
 	failpoint.Hit("wake.claiming")
+	if e.Before.Owner != 0 && e.Before.Owner != self {
+		failpoint.DelayWithout(failpoint.Takeover, 10*time.Second)
+	}
 	e.tenure, err = ledger.Claim(ctx, e.log, ledger.Activation{Owner: self, Revision: e.Before.Revision, Nonce: e.Nonce, Resume: e.Likely})
 	if err == nil {
 		failpoint.Hit("wake.claimed")
