@@ -56,7 +56,12 @@ func TestAnIgnoredSignalAtTheWakeEndsNoCall(t *testing.T) {
 			part := bootReady(t, program, "interrupted", kind)
 			awaitMainCall(t, part, call)
 			cycleWithSignal(t, part, unix.SIGCHLD)
-			awaitMainCall(t, part, call) // and not restart_syscall, which no freeze can repeat
+			if kind == "sleep" { // it goes on for its time left; the next wake fails it if the signal took its mark
+				call = unix.SYS_RESTART_SYSCALL
+			}
+			awaitMainCall(t, part, call)
+			part.Cycle()
+			awaitMainCall(t, part, call)
 			cycleWithSignal(t, part, unix.SIGUSR1)
 			require.Equal(t, "-1 EINTR, in main: 1", part.Line(), "only the handler may end it")
 		})

@@ -1,11 +1,11 @@
 package capture_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/known"
 )
@@ -43,15 +43,26 @@ while input() == "":
 	known.Race(t, "timers-are-waited-for-briefly", func(t known.T) { require.Equal(t, "fresh", part.Ask("")) })
 }
 
-func TestWaitsThatHideTheirTimeLeftEndWhenTheyAreDue(t *testing.T) {
+func TestAPollThatWasWokenInVainEndsWhenItIsDue(t *testing.T) {
 	t.Parallel()
-	ways := []string{"usleep", "sigtimedwait"}
-	part := bootReady(t, compile(t, "waits"), ways[0], ways[1])
-	awaitRest(t, part)
-	for range 3 {
-		oversleep(t, part, 25*time.Minute)
-	}
-	known.Bug(t, "waits-end-late", func(t known.T) { require.ElementsMatch(t, ways, strings.Fields(part.Ask(""))) })
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import select, socket, threading
+near, far = socket.socketpair()
+poller = select.poll()
+poller.register(near, select.POLLIN)
+waiter = threading.Thread(target=poller.poll, args=[3600000])
+waiter.start()
+print("ready")
+input()
+print(near.shutdown(socket.SHUT_WR))
+while input() == "":
+    print(waiter.is_alive())`)
+	awaitCall(t, part, unix.SYS_POLL)
+	began := time.Now()
+	time.Sleep(2 * time.Second) // the passing of time is what is tested
+	part.Ask("")
+	oversleep(t, part, time.Hour-time.Since(began)+time.Second)
+	known.Race(t, "waits-end-late", func(t known.T) { require.Equal(t, "False", part.Ask("")) })
 }
 
 func TestAnOpenTemporaryFileAfterVeryManyOthersCanBeSaved(t *testing.T) {

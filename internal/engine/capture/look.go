@@ -63,6 +63,7 @@ type look struct {
 	seized      bool
 	processors  unix.CPUSet // the thread's own
 	call, stack sight       // stack only if it is runnable
+	rest        rest        // only in a call that hides its time left
 	slips       []slip      // of all threads so far
 }
 
@@ -108,8 +109,12 @@ func (l *look) interrupt(here *unix.CPUSet) error {
 	defer l.call.close()
 	if err := l.call.open(l.tid, "syscall"); err != nil {
 		return err
-	} else if parseCall(l.tid, l.call.text).isTransfer() {
+	}
+	l.rest = rest{}
+	if call := parseCall(l.tid, l.call.text); call.isTransfer() {
 		return ErrInTransfer
+	} else if mayBeMarked(call.number) {
+		l.rest = restOf(l.tid)
 	}
 	if l.call.text == runnable {
 		defer l.stack.close()

@@ -195,8 +195,8 @@ func (s *saver) inspect(ctx context.Context, opts SaveOptions) (*pager.Plan, err
 	if err := s.checkDescriptorRoom(); err != nil {
 		return nil, err
 	}
+	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.TimesWaited = collections, s.timesWaited()
 	s.stampClocks(earlier)
-	s.tree.Descriptors.LastGoCollections, s.tree.Descriptors.PollsSlept = collections, s.pollsSlept()
 	s.tree.Descriptors.ParentThreads, s.tree.Descriptors.PostgresTimeouts = s.parentThreads(), timeouts
 	s.tree.Descriptors.Libraries = libraries
 	storeStartTimes(s.tree.Descriptors, starts)

@@ -44,6 +44,8 @@ func (p *tracedProcess) isZombie() bool { return len(p.threads) == 0 }
 // tracee is a seized thread.
 type tracee struct {
 	mark       restartMark // of the call in regs
+	waitBegan  time.Time   // of a marked call, or later
+	rest       rest        // when it was interrupted
 	tid        int
 	stopped    bool
 	jobStopped bool            // by a signal such as SIGSTOP
@@ -60,6 +62,7 @@ type stopper struct {
 	leaderlessSince time.Time
 	waits           timedWaits // may be nil
 	look            look
+	alarms          int // that have rung for the one call that it stops; 0 in a freeze
 	beganTicks      uint64
 	first           []int // the threads that earlier tries found in a transfer, and their processes; the latest first
 }
@@ -291,8 +294,10 @@ func (s *stopper) letGo(t *tracee) bool {
 	}
 	if t.inWait {
 		t.regs = s.waits[t.tid]
+	} else if needsAlarm(t.mark.call()) {
+		t.endWhenDue(s.init, time.Since(t.waitBegan), s.alarms)
 	} else if t.mark != 0 {
-		t.regs.Orig_rax = t.mark.number()
+		t.regs.Orig_rax = newMark(&t.regs, time.Since(t.waitBegan)).number()
 	}
 	if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
 		_ = unix.PtraceDetach(t.tid)

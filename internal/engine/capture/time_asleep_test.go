@@ -54,9 +54,8 @@ func TestClocksCountTheSleepAndNeverRunBack(t *testing.T) {
 
 func TestWaitsAndTimersEndWhenTheyAreDue(t *testing.T) {
 	t.Parallel()
-	keepTimeLeft := strings.Fields("poll ppoll select pselect nanosleep sleep deadline futex alarm timer timerfd wall-timerfd")
-	all := append([]string{"usleep", "sigtimedwait"}, keepTimeLeft...)
-	for last, ended := range map[time.Duration][]string{25 * time.Minute: keepTimeLeft, month: all} {
+	all := strings.Fields("usleep sigtimedwait poll ppoll select pselect nanosleep sleep deadline futex alarm timer timerfd wall-timerfd")
+	for _, last := range []time.Duration{25 * time.Minute, month} {
 		part := capturetest.Boot(t, "/", append([]string{compile(t, "waits")}, all...)...)
 		require.Equal(t, "ready", part.Line())
 		awaitRest(t, part)
@@ -65,13 +64,13 @@ func TestWaitsAndTimersEndWhenTheyAreDue(t *testing.T) {
 			require.Empty(t, part.Ask(""))
 		}
 		oversleep(t, part, last)
-		require.ElementsMatch(t, ended, strings.Fields(part.Ask("")))
+		require.ElementsMatch(t, all, strings.Fields(part.Ask("")))
 	}
 }
 
 func TestAWaitKeepsItsRegistersThroughThawsAndSleeps(t *testing.T) {
 	t.Parallel()
-	ways := strings.Fields("inline-poll inline-nanosleep inline-clock")
+	ways := strings.Fields("inline-poll inline-nanosleep inline-clock inline-usleep inline-sigtimedwait")
 	part := capturetest.Boot(t, "/", append([]string{compile(t, "waits")}, ways...)...)
 	require.Equal(t, "ready", part.Line())
 	awaitRest(t, part)
@@ -83,6 +82,39 @@ func TestAWaitKeepsItsRegistersThroughThawsAndSleeps(t *testing.T) {
 		oversleep(t, part, 25*time.Minute)
 	}
 	require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
+}
+
+func TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo(t *testing.T) {
+	t.Parallel()
+	const awake = 2 * time.Second
+	ways := strings.Fields("poll usleep sigtimedwait")
+	// A thread that is moved as it falls asleep loses the scheduler's note of that time.
+	processor := `$(taskset -pc $$ | grep -o '[0-9]*$')`
+	part := bootReady(t, "/bin/sh", "-c", fmt.Sprint("exec taskset -c ", processor, " ", compile(t, "waits"), " ", strings.Join(ways, " ")))
+	rest := func(span time.Duration) {
+		awaitRest(t, part)
+		time.Sleep(span) // the passing of time is what is tested
+	}
+	rest(awake)
+	part.Freeze().Thaw()
+	rest(awake)
+	oversleep(t, part, time.Hour-awake*3/2)
+	require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
+}
+
+func TestWaitsThatHideTheirTimeLeftFallDueAfterTheWake(t *testing.T) {
+	t.Parallel()
+	ways := strings.Fields("poll usleep sigtimedwait inline-usleep inline-sigtimedwait")
+	for thaws := range 2 {
+		part := bootReady(t, append([]string{compile(t, "waits")}, ways...)...)
+		awaitRest(t, part)
+		oversleep(t, part, time.Hour-time.Second)
+		for range thaws * 20 {
+			part.Freeze().Thaw()
+		}
+		require.Eventually(t, func() bool { return len(strings.Fields(part.Ask(""))) == len(ways) }, patience, tick)
+		require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
+	}
 }
 
 func TestChildrenRunTheirTimersBeforeTheirParents(t *testing.T) {

@@ -17,8 +17,10 @@ type timeout struct {
 
 // timeoutOf leaves out the calls that need no help: a deadline passes by itself, and
 // epoll_wait and a relative futex return early, after which the caller reads the clock.
-func timeoutOf(r unix.PtraceRegs) timeout {
-	switch enteringCall(r).Orig_rax {
+func timeoutOf(r unix.PtraceRegs) timeout { return timeoutOfCall(enteringCall(r).Orig_rax, r) }
+
+func timeoutOfCall(call uint64, r unix.PtraceRegs) timeout {
+	switch call {
 	case unix.SYS_SELECT:
 		return timeout{r.R8, time.Microsecond, true, 0}
 	case unix.SYS_PSELECT6:
@@ -44,17 +46,24 @@ func timeoutOf(r unix.PtraceRegs) timeout {
 // shortenWait takes the time slept off the timeout of the call that the thread is about to repeat.
 // A wait for descriptors is repeated even with no time left, so that it sees an answer that has come.
 func (t *tracee) shortenWait(slept time.Duration) {
-	limit, words := timeoutOf(t.regs), [2]int64{}
-	if limit.address == 0 || copyMemory(unix.ProcessVMReadv, t.tid, limit.address, bytesOf(&words)) != nil {
+	limit := timeoutOf(t.regs)
+	if limit.address == 0 {
 		return
 	}
-	words[0], words[1] = timeLeft(words[0], words[1], limit.fraction, slept)
-	if limit.isLeft && copyMemory(unix.ProcessVMWritev, t.tid, limit.address, bytesOf(&words)) == nil {
+	words, err := limit.left(t.tid, slept)
+	if err != nil || limit.isLeft && copyMemory(unix.ProcessVMWritev, t.tid, limit.address, bytesOf(&words)) == nil {
 		return
 	}
 	if words == [2]int64{} {
 		t.regs.Rax = negated(uint64(limit.expired))
 	}
+}
+
+// left reads the timeout, and takes some time off it.
+func (limit timeout) left(tid int, passed time.Duration) (words [2]int64, err error) {
+	err = copyMemory(unix.ProcessVMReadv, tid, limit.address, bytesOf(&words))
+	words[0], words[1] = timeLeft(words[0], words[1], limit.fraction, passed)
+	return words, err
 }
 
 // timeLeft takes slept off a span, down to zero. The span may be too long for a Duration.

@@ -134,7 +134,7 @@ func (u *usher) lead(arrivals []*arrival) error {
 	}
 	for _, a := range arrivals {
 		for i, t := range a.threads {
-			if err := u.setDeadline(t, u.absence.saved.Descriptors.PollsSlept[a.saved.Threads[i].TID]); err != nil {
+			if err := u.setDeadline(t, u.absence.saved.Descriptors.TimesWaited[a.saved.Threads[i].TID]); err != nil {
 				return err
 			}
 			if err := errors.Join(unix.PtraceSetRegs(t.tid, &t.regs), t.setMask(a.saved.Threads[i].Blocked)); err != nil && !errors.Is(err, unix.ESRCH) {

@@ -37,7 +37,7 @@ type State struct {
 
 	TempInodes       []uint64              `cbor:"50,keyasint,omitempty"` // by entry
 	LastInodes       map[string]uint64     `cbor:"51,keyasint,omitempty"` // by temporary folder: no other file may get a number up to this
-	PollsSlept       map[int]time.Duration `cbor:"52,keyasint,omitempty"` // the caller's too: by thread
+	TimesWaited      map[int]time.Duration `cbor:"52,keyasint,omitempty"` // the caller's too: by thread
 	ShunnedDevices   []uint64              `cbor:"61,keyasint,omitempty"` // no temporary folder may get one of these numbers
 	ParentThreads    map[int]int           `cbor:"53,keyasint,omitempty"` // the caller's too: by pid, where it matters and is no leader
 	PostgresTimeouts map[int][2]uint64     `cbor:"54,keyasint,omitempty"` // the caller's too: by pid

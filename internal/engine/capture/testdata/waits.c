@@ -25,10 +25,10 @@ static int take(int signal, struct timespec *timeout) {
 
 /* Makes a call as inline code does, which counts on finding its registers as it left them. */
 static int keeps_registers(long call, long first, long second, long third, long fourth) {
-    long a = first, b = second, c = third;
+    long a = first, b = second, c = third, expired = call == SYS_rt_sigtimedwait ? -EAGAIN : 0;
     register long d asm("r10") = fourth;
     asm volatile("syscall" : "+a"(call), "+D"(a), "+S"(b), "+d"(c), "+r"(d) : : "rcx", "r11", "memory");
-    return call == 0 && a == first && b == second && c == third && d == fourth;
+    return call == expired && a == first && b == second && c == third && d == fourth;
 }
 
 /* Returns whether the wait ended as one does whose time is up. */
@@ -41,6 +41,8 @@ static int wait_an_hour(const char *way) {
     if (IS("inline-poll")) return keeps_registers(SYS_poll, 0, 0, 3600000, 0);
     if (IS("inline-nanosleep")) return keeps_registers(SYS_nanosleep, (long)&hour, (long)&deadline, 0, 0);
     if (IS("inline-clock")) return keeps_registers(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, (long)&hour, (long)&deadline);
+    if (IS("inline-usleep")) return keeps_registers(SYS_nanosleep, (long)&hour, 0, 0, 0) && hour.tv_sec == 3600;
+    if (IS("inline-sigtimedwait")) return keeps_registers(SYS_rt_sigtimedwait, (long)&(long){0}, 0, (long)&hour, 8);
     if (IS("ppoll")) return ppoll(NULL, 0, &hour, NULL) == 0;
     if (IS("select")) return syscall(SYS_select, 0, NULL, NULL, NULL, &hour) == 0;
     if (IS("pselect")) return pselect(0, NULL, NULL, NULL, &hour, NULL) == 0;
@@ -65,8 +67,17 @@ static int wait_an_hour(const char *way) {
     return timerfd_settime(fd, 0, &hourly, NULL) == 0 && read(fd, &ticks, 8) == 8 && (ticks == 1 || IS("wall-timerfd"));
 }
 
+static double now(void) {
+    struct timespec t;
+    return clock_gettime(CLOCK_MONOTONIC, &t), t.tv_sec + t.tv_nsec / 1e9;
+}
+
+static int hides_time_left(const char *way) { return IS("poll") || IS("usleep") || IS("sigtimedwait"); }
+
 static void *run(void *which) {
-    outcomes[(long)which] = wait_an_hour(ways[(long)which]) ? "" : "-failed";
+    const char *way = ways[(long)which];
+    double began = now();
+    outcomes[(long)which] = !wait_an_hour(way) ? "-failed" : now() < began + 3600 && hides_time_left(way) ? "-early" : "";
     return NULL;
 }
 
