@@ -27,7 +27,7 @@ The rest of this entry is about the first two runs.
 |---|---|---|
 | `half_sent_reply_hangs` | It could not tell, since [the app slept by a clean stop](../bugs/fixed/relayed-reply-boots.md). This was a regression, and has been fixed since | Right |
 | `full_link_cuts_neighbours` | [40 of the overloading app's 1,146 downloads were cut](../bugs/fixed/full-link-cuts-downloads.md). The neighbour lost no WebSocket, and one of its 550 writes was refused. The second run cut one download | 118 downloads and 4 WebSockets were cut |
-| `database_url_breaks_asyncpg` | [The deploy fails](../bugs/open/url-breaks-asyncpg.md) | The same |
+| `database_url_breaks_asyncpg` | [The deploy fails](../bugs/fixed/url-breaks-asyncpg.md) | The same |
 
 ## Outdated
 

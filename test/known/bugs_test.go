@@ -7,7 +7,6 @@ var bugs = []bug{
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", unseen},
 	{"cluster/sweep_has_no_pause.py", "many-replicas-idle-cost.md", slow},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
-	{"cluster/url_breaks_asyncpg.py", "url-breaks-asyncpg.md", quick},
 	{"images/known29_forks_killed.py", "forks-killed.md", racy},
 	{"images/large_mapping_is_read.py", "large-mapping-wakes-slowly.md", quick},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", quick},

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell/internal/app"
 	"tidewell/internal/build/plan"
 	"tidewell/internal/stack/bundle"
 )
@@ -106,6 +107,8 @@ func Folder(dir string, given Given) (App, error) {
 	}
 	if found.Static != "" {
 		found.Exclude = append(found.Exclude, "/tidewell.toml") // which may hold variables
+	} else if len(found.Plan.Runtimes) == 0 && found.Dockerfile == "" && f.uploaded().mayUseAsyncpg() {
+		found.Env = map[string]string{app.PlainDatabaseURL: "1"}
 	}
 	return found, found.Plan.Check()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tidewell/internal/app"
@@ -94,7 +95,7 @@ func planPython(f *folder, given Given) App {
 			p.Steps = append(p.Steps, plan.Step{Title: installTitle, Command: "pip install .", Advice: "check pyproject.toml"})
 		}
 	}
-	if matches(`asyncpg\b`, pythonPackages(f)) { // to which SQLAlchemy hands the query as arguments
+	if namesAsyncpg(pythonPackages(f)) {
 		found.Env[app.PlainDatabaseURL] = "1"
 	}
 	startPython(f, &found, given)
@@ -104,4 +105,12 @@ func planPython(f *folder, given Given) App {
 // pythonPackages returns the project's lists of packages, in lower case.
 func pythonPackages(f *folder) string {
 	return strings.ToLower(f.code(f.glob("*requirements*.txt", "requirements/*", "pyproject.toml", "Pipfile")...))
+}
+
+func namesAsyncpg(text string) bool { return matches(`asyncpg\b`, text) }
+
+// mayUseAsyncpg is for a folder that is not built, and so need not list its packages.
+func (f *folder) mayUseAsyncpg() bool {
+	return namesAsyncpg(pythonPackages(f)) || len(f.glob("asyncpg", "*/asyncpg", "*/lib/*/site-packages/asyncpg")) > 0 ||
+		slices.ContainsFunc(f.glob("*.py", "*/*.py", "*/*/*.py"), func(name string) bool { return strings.Contains(f.scan(name), "asyncpg") && namesAsyncpg(f.code(name)) })
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -225,4 +226,14 @@ func TestAModeThatAWrapperMayPassOnIsSeen(t *testing.T) {
 func sureMode(p packageJSON, command string) string {
 	mode, _ := (&folder{FS: fstest.MapFS{}}).modeOf(p, command)
 	return mode
+}
+
+func TestAFolderThatIsNotBuiltGetsAPlainURLForAsyncpg(t *testing.T) {
+	for code, want := range map[string]string{"import asyncpg": "1", "driver = 'postgresql+asyncpg'": "1", "import psycopg # not asyncpg": ""} {
+		dir := t.TempDir()
+		require.NoError(t, os.WriteFile(dir+"/db.py", []byte(code), 0o644))
+		found, err := Folder(dir, Given{Web: "python3 main.py"})
+		require.NoError(t, err)
+		assert.Equal(t, want, found.Env["TIDEWELL_PLAIN_DATABASE_URL"], code)
+	}
 }

@@ -96,3 +96,12 @@ func (t *tree) holdsFile(name string) bool {
 func (f *file) holdsFile() bool {
 	return f.children == nil || slices.ContainsFunc(slices.Collect(maps.Values(f.children)), (*file).holdsFile)
 }
+
+func (f *file) holdsFolder(wanted string) bool {
+	for name, child := range f.children {
+		if name == wanted && child.children != nil || child.holdsFolder(wanted) {
+			return true
+		}
+	}
+	return false
+}

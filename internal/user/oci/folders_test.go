@@ -63,3 +63,12 @@ func TestAVolumeWithinDataIsMade(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, image.Pack(io.Discard))
 }
+
+func TestAnImageWithAsyncpgGetsAPlainURL(t *testing.T) {
+	for name, want := range map[string]string{"asyncpg/pool.py": "1", "sqlalchemy/asyncpg.py": ""} {
+		image := imageOf(t, "opt/venv/lib/site-packages/"+name+"=x")
+		image.Env = map[string]string{}
+		require.NoError(t, image.Flatten())
+		require.Equal(t, want, image.Env["TIDEWELL_PLAIN_DATABASE_URL"])
+	}
+}

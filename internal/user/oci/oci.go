@@ -19,6 +19,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/partial"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 
+	"tidewell/internal/app"
 	"tidewell/internal/stack/bundle"
 )
 
@@ -127,7 +128,9 @@ func (i *Image) Flatten() error {
 	}
 	files.unlink("etc")
 	files.unlink("run")
-	i.files = files
+	if i.files = files; files.root.holdsFolder("asyncpg") {
+		i.Env[app.PlainDatabaseURL] = "1"
+	}
 	return nil
 }
 
