@@ -98,6 +98,11 @@ func (r Release) WantsDurableCache() bool {
 	return r.Redis == RedisDurable || r.Redis == "" && len(r.Workers)+len(r.OffWorkers) > 0
 }
 
+// WantsDurableCacheAfter is WantsDurableCache for a cache that exists. A site, such as a maintenance page, leaves the jobs safe for the next workers.
+func (r Release) WantsDurableCacheAfter(wasDurable bool) bool {
+	return r.WantsDurableCache() || wasDurable && r.Static != "" && r.Redis == ""
+}
+
 // Limits bounds what a stack may use. Zero CPUs or Processes means the node's default.
 type Limits struct {
 	MemoryBytes int64   `cbor:"1,keyasint" json:"memory_bytes"` // of the app; the other parts have their own
@@ -118,5 +123,5 @@ type Schedule struct {
 	Path string `cbor:"2,keyasint" json:"path"`
 }
 
-// PlainDatabaseURL, if set in a release's ImageEnv, leaves the query out of DATABASE_URL.
+// PlainDatabaseURL, if set in a release's ImageEnv, leaves the query out of DATABASE_URL: SQLAlchemy hands that to asyncpg as arguments.
 const PlainDatabaseURL = "TIDEWELL_PLAIN_DATABASE_URL"

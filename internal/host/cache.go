@@ -37,8 +37,8 @@ func (in *Instance) recordCache(durable bool) error {
 }
 
 // needsDurableCache must follow a Spend.
-func (in *Instance) needsDurableCache(release app.Release) bool {
-	return release.WantsDurableCache() && in.spec.HasCacheVolume != nil && in.spec.HasCacheVolume()
+func (in *Instance) needsDurableCache(release app.Release, isDurable bool) bool {
+	return release.WantsDurableCacheAfter(isDurable) && in.spec.HasCacheVolume != nil && in.spec.HasCacheVolume()
 }
 
 // cacheDurability returns whether the cache is durable, and whether its next boot is to be. It must follow a Spend.
@@ -46,7 +46,7 @@ func (in *Instance) cacheDurability() (is, wanted bool) {
 	in.mu.Lock()
 	mode, release := in.cache, in.release
 	in.mu.Unlock()
-	return mode.durable, mode.obstacle == nil && (mode.forCandidate || in.needsDurableCache(release))
+	return mode.durable, mode.obstacle == nil && (mode.forCandidate || in.needsDurableCache(release, mode.durable))
 }
 
 // keepCacheVolatile calls off a change to durable, and reports whether one was due.
@@ -176,7 +176,7 @@ func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason stri
 	in := c.in
 	if !queuesJobs(c.release) {
 		return nil
-	} else if !in.needsDurableCache(c.release) {
+	} else if !in.needsDurableCache(c.release, false) {
 		return in.Ensure(ctx, app.Cache)
 	}
 	if is, _ := in.cacheDurability(); !is {

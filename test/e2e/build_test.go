@@ -64,7 +64,7 @@ func TestBuilds(t *testing.T) {
 		"site": aSiteRunsNothing, "large": largeUploadsShareTheirFiles, "docker": aDockerfileIsBuiltByTheClient, "fills": aBuildThatFillsItsDiskIsKilled,
 		"shares": sharedFilesLookPrivate, "own": theNodesOwnPackagesStillServe, "whole": aSiteHasAllItsFiles, "modes": aBuildGetsItsProductionVariables,
 		"scripts": scriptsRunAsInAClone, "git": aCheckoutIsWholeOrRefused, "next": aRefreshedPageLastsAsLongAsItsBuild, "tls": nodeTrustsOnlyItsOwnDatabase,
-		"paused": anAppOutlastsItsMaintenancePage, "which": aSitesFolderIsNotGuessed,
+		"paused": anAppOutlastsItsMaintenancePage, "jobs": jobsOutlastAMaintenancePage, "which": aSitesFolderIsNotGuessed,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -94,4 +95,20 @@ func aSitesFolderIsNotGuessed(t *testing.T, c *harness.Cluster, name string) {
 	assert.Equal(t, "made", c.Get(c.Nodes[0], name, "/a.js").Body)
 	c.Deploy(name, dir, "--static", "old")
 	assert.Equal(t, "old", c.Get(c.Nodes[0], name, "/").Body)
+}
+
+func jobsOutlastAMaintenancePage(t *testing.T, c *harness.Cluster, name string) {
+	server := harness.Folder(t, map[string]string{"Procfile": "web: python3 -m http.server $PORT\nworker: sleep 1000\n", "requirements.txt": "./absent.whl\n"})
+	c.Deploy(name, server, "--runtime", "none")
+	c.Tidewell("redis", name, "SET", "job", "queued")
+	c.Deploy(name, harness.Folder(t, map[string]string{"index.html": "back soon"}))
+	for range 2 {
+		_ = c.Command("redis", name, "SHUTDOWN", "NOSAVE").Run()
+		assert.Eventually(t, func() bool {
+			answer, _ := c.Command("redis", name, "PING").Output()
+			return strings.Contains(string(answer), "PONG")
+		}, time.Minute, 100*time.Millisecond)
+	}
+	assert.Equal(t, "queued", c.Tidewell("redis", name, "GET", "job"))
+	assert.Contains(t, deployed(t, c, name, server), "has run without a build so far")
 }

@@ -117,7 +117,7 @@ func (s State) SleepsWell() bool {
 // CacheMustChange reports whether a cache runs or sleeps that would boot durable and is not, or the reverse.
 func (s State) CacheMustChange() bool {
 	release, deployed := s.Release()
-	return deployed && s.Level >= format.Five && release.WantsDurableCache() != s.DurableCache && (s.Open || s.HasImage(app.Cache))
+	return deployed && s.Level >= format.Five && release.WantsDurableCacheAfter(s.DurableCache) != s.DurableCache && (s.Open || s.HasImage(app.Cache))
 }
 
 // MayHaveUnseenJobs reports whether the cache may hold jobs for which no seal has named a wake.

@@ -21,21 +21,25 @@ import (
 	"tidewell/internal/user/detect"
 )
 
-// currentRelease returns the zero release for an app that is new.
-func currentRelease(ctx context.Context, api *client.Client, name string) (app.Release, error) {
+// currentRelease also returns the latest one that is no site. Each is zero if there is none.
+func currentRelease(ctx context.Context, api *client.Client, name string) (current, server app.Release, _ error) {
 	releases, err := api.Releases(ctx, name)
-	if refusal, _ := errors.AsType[*client.Error](err); len(releases) > 0 {
-		return releases[len(releases)-1], nil
-	} else if refusal != nil && refusal.Status == http.StatusNotFound {
+	if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Status == http.StatusNotFound {
 		err = nil
 	}
-	return app.Release{}, err
+	for _, current = range releases {
+		if current.Static == "" {
+			server = current
+		}
+	}
+	return current, server, err
 }
 
 // detectApp says what it has found.
 func detectApp(ctx context.Context, api *client.Client, name, folder string, p project, change client.Change) (found detect.App, current app.Release, err error) {
 	given := detect.Given{Web: p.commands.Web, Build: p.config.Build, Runtime: p.config.Runtime, Static: p.config.Static, Dockerfile: p.config.Dockerfile}
-	if current, err = currentRelease(ctx, api, name); err != nil {
+	current, server, err := currentRelease(ctx, api, name)
+	if err != nil {
 		return found, current, err
 	}
 	for _, line := range p.commands.Others {
@@ -43,7 +47,7 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 			given.Workers = append(given.Workers, line.Command)
 		}
 	}
-	given.RanAsItIs = current.Version > 0 && !current.OwnRoot && len(current.Path) == 0 && current.Static == ""
+	given.RanAsItIs = server.Version > 0 && !server.OwnRoot && len(server.Path) == 0
 	given.Variables, given.Exclude = fmt.Sprint(change.SetEnv, change.FileEnv), p.config.Exclude
 	if found, err = detect.Folder(folder, given); err == nil && current.Version == 0 && len(found.Trial.Steps) > 0 {
 		given.PassedTrial, err = passesTrial(ctx, api, name, folder, found.Trial, change)

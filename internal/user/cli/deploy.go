@@ -138,7 +138,7 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 	if err := image.Flatten(); err != nil {
 		return err
 	}
-	current, err := currentRelease(ctx, api, v.App.Name)
+	current, _, err := currentRelease(ctx, api, v.App.Name)
 	if err != nil {
 		return err
 	}
