@@ -239,7 +239,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-sleeps-late](bugs/open/starved-node-sleeps-late.md) | C | On a node that is starved of processor time, an order to sleep can fail, and an idle app sleeps late. | open |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
-| [url-breaks-asyncpg](bugs/open/url-breaks-asyncpg.md) | C | In an image or a folder that is not built, SQLAlchemy with asyncpg cannot use `DATABASE_URL` until the app removes `?sslmode=disable`. | partly fixed |
 
 ### Fixed
 
@@ -339,6 +338,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-publishes-other-servers](bugs/fixed/site-publishes-other-servers.md) | A | A server beside `index.html` was published if its file had an unusual name. | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
+| [static-page-loses-jobs](bugs/fixed/static-page-loses-jobs.md) | A | Under a static maintenance page, a durable Redis became volatile and could lose its jobs. | fixed |
 | [stop-abandons-upload](bugs/fixed/stop-abandons-upload.md) | A | An orderly stop cut off the archive's upload of the point that it had just made. | fixed |
 | [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
@@ -766,6 +766,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unused-extension-bars-import](bugs/fixed/unused-extension-bars-import.md) | C | The empty table of a skipped extension failed an import. | fixed |
 | [unwritable-node-stays-up](bugs/fixed/unwritable-node-stays-up.md) | C | A node whose disk refused writes stayed up, so its stacks stayed on two copies. | fixed |
 | [unwritable-nodes-stop-wrongly](bugs/fixed/unwritable-nodes-stop-wrongly.md) | C | An idle node with a read-only disk stayed up, and three such nodes of four all stopped. | fixed |
+| [url-breaks-asyncpg](bugs/fixed/url-breaks-asyncpg.md) | C | SQLAlchemy with asyncpg could not use `DATABASE_URL` until the app removed `?sslmode=disable`. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [volume-in-data-missing](bugs/fixed/volume-in-data-missing.md) | C | An image's `VOLUME /data/uploads` was not there. | fixed |
