@@ -29,6 +29,7 @@ func (in *Instance) Freeze(ctx context.Context) error {
 	defer cancel()
 	in.sleepMu.Lock()
 	defer in.sleepMu.Unlock()
+	in.sweepSessions()
 	in.liftIdleTimeout(ctx)
 	return in.freeze(ctx)
 }

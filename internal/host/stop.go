@@ -18,6 +18,8 @@ func (in *Instance) watch(name app.Part, proc *process) {
 		in.spawn(proc.boundRecovery)
 	} else if proc.durable {
 		in.spawn(proc.boundReplay)
+	} else if name == app.Web {
+		in.spawn(proc.boundSessions)
 	}
 	if name == app.Cache && proc.pager != nil {
 		in.spawn(proc.restoreIdleTimeout)

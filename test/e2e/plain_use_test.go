@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -9,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -21,10 +21,13 @@ func TestSmallThingsThatUsersExpect(t *testing.T) {
 	t.Run("PHP has its folder for sessions", func(t *testing.T) {
 		assert.NoError(t, c.Command("run", "shop", "--", "touch", "/var/lib/php/sessions/one").Run())
 		c := c.With(t)
-		c.Deploy("php", harness.Folder(t, map[string]string{"Procfile": "web: cd /var/lib/php/sessions && touch -d 2020-01-01 sess_old && exec /usr/bin/python3 -m http.server $PORT"}))
+		c.Deploy("php", harness.Folder(t, map[string]string{"Procfile": "web: cd /var/lib/php/sessions && " +
+			"touch -d 2020-01-01 sess_own $(seq -f sess_%026g 1) && touch -d 2021-01-01 $(seq -f sess_%026g 2 1001) && exec /usr/bin/python3 -m http.server $PORT"}))
 		c.Sleep("php")
-		status := c.GetPatiently(c.Live(), "php", "/sess_old").Status
-		known.Bug(t, "php-sessions-pile-up", func(t known.T) { assert.Equal(t, http.StatusNotFound, status) })
+		status := func(name string) int { return c.GetPatiently(c.Live(), "php", "/sess_"+name).Status }
+		assert.Equal(t, http.StatusNotFound, status(fmt.Sprintf("%026d", 1)))
+		assert.Equal(t, http.StatusOK, status(fmt.Sprintf("%026d", 2)))
+		assert.Equal(t, http.StatusOK, status("own"))
 	})
 	t.Run("the backup of a full /data restores", func(t *testing.T) {
 		c, backup := c.With(t), harness.TempDir(t)+"/backup"
