@@ -54,6 +54,7 @@ func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (
 func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*process) (a agenda) {
 	in.mu.Lock()
 	workers, since := len(in.release.Workers), in.parts[app.Web].status.Ready
+	zone := cmp.Or(in.release.Env["TZ"], in.release.ImageEnv["TZ"])
 	if began := in.parts[app.Web].workersBegan; began.After(since) {
 		since = began
 	}
@@ -61,7 +62,7 @@ func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*proces
 	if workers == 0 || running[app.Cache] == nil && running[app.Web] == nil {
 		return a
 	}
-	outlook, err := in.readQueues(ctx, queues.Workers{Count: workers, Since: since, PortOwners: func() map[int][]int {
+	outlook, err := in.readQueues(ctx, queues.Workers{Count: workers, Since: since, Zone: zone, PortOwners: func() map[int][]int {
 		if web := running[app.Web]; web != nil {
 			return web.cell.PortOwners()
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/known"
 )
 
 func TestKeysThatOnlyLookLikeQueuesCostFewCommands(t *testing.T) {
@@ -95,8 +94,13 @@ func TestAJobOfSidekiqCronGetsItsWake(t *testing.T) {
 	t.Parallel()
 	s := workerStack(t)
 	s.setUptime(time.Hour)
-	s.plant("SADD cron_jobs cron_job:report")
-	require.NoError(t, s.redis("HSET", "cron_job:report", "cron", "0 3 * * *", "status", "enabled").Err())
-	wake := s.NextWake(s.context(), time.Time{})
-	known.Bug(t, "sidekiq-cron-gets-no-wake", func(t known.T) { require.NotZero(t, wake) })
+	due := time.Now().UTC().Add(2 * time.Hour).Truncate(time.Hour)
+	for _, set := range []string{"cron_jobs", "cron_jobs:default"} {
+		s.plant("SADD " + set + " cron_job:report cron_job:gone")
+		require.NoError(t, s.redis("HSET", "cron_job:report", "cron", due.Format("4 15 * * *"), "status", "enabled").Err())
+		require.WithinDuration(t, due, s.NextWake(s.context(), time.Time{}), 0)
+		require.Empty(t, s.work())
+		require.NoError(t, s.redis("HSET", "cron_job:report", "status", "disabled").Err())
+		require.Zero(t, s.NextWake(s.context(), time.Time{}))
+	}
 }

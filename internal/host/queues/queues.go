@@ -43,6 +43,7 @@ type Outlook struct {
 type Workers struct {
 	Count int
 	Since time.Time // when they began to run
+	Zone  string    // their TZ
 	// PortOwners returns the pids that have each local port, as far as that is known.
 	PortOwners func() map[int][]int
 }

@@ -106,7 +106,8 @@ func (r *reader) sidekiqQueues(ctx context.Context, namespace string) error {
 func (r *reader) sidekiq(ctx context.Context, namespace string) error {
 	const perMilli = 0.001
 	// In the order that jobs move, so that none slips between two reads.
-	if err := cmp.Or(r.noteDue(ctx, namespace+"schedule", perMilli), r.noteDue(ctx, namespace+"retry", perMilli), r.sidekiqQueues(ctx, namespace)); err != nil {
+	if err := cmp.Or(r.sidekiqCron(ctx, namespace), r.noteDue(ctx, namespace+"schedule", perMilli),
+		r.noteDue(ctx, namespace+"retry", perMilli), r.sidekiqQueues(ctx, namespace)); err != nil {
 		return err
 	}
 	processes, err := r.heartbeats(ctx, namespace)

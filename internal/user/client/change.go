@@ -207,7 +207,7 @@ func checkSchedules(schedules []app.Schedule) error {
 		if strings.HasPrefix(s.Cron, "@every") {
 			return fmt.Errorf("bad cron schedule %q: write fixed times, such as '*/5 * * * *'", s.Cron)
 		}
-		parsed, err := cron.ParseStandard(withSundayAsZero(s.Cron))
+		parsed, err := cron.ParseStandard(app.WithSundayAsZero(s.Cron))
 		if err != nil {
 			return fmt.Errorf("bad cron schedule %q: %w; write minute, hour, day, month and weekday, or @hourly", s.Cron, err)
 		}
@@ -250,7 +250,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	}
 	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), slices.Clone(given(c.Schedules, r.Schedules))
 	for i, s := range r.Schedules {
-		r.Schedules[i].Cron = withSundayAsZero(s.Cron)
+		r.Schedules[i].Cron = app.WithSundayAsZero(s.Cron)
 	}
 	if r.Static != "" && len(r.Schedules) > 0 {
 		return r, errors.New("a static site has no server for a schedule to call: give --cron none")

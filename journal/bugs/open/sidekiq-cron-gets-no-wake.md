@@ -1,11 +1,17 @@
-# A sleeping app is not woken for sidekiq-cron, and a new job of a Sidekiq behind a proxy can be frozen with no wake.
+# A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** a model that listed the manual's limits. [The other cases](../fixed/jobs-without-wake.md) are fixed.
 
 **Cause.** sidekiq-cron stores its rules, not its next time. Behind a proxy, another worker that waits on a list [passes for an idle thread](../fixed/sidekiq-job-hidden.md) until the next heartbeat.
 
-**Not attempted.** The rules may be in Fugit's own dialect or in English, which the node cannot read. A `wake-at` file or a scheduled call serves meanwhile, and an `awake-until` file for the second case.
+**Fixed** for rules of five or six plain fields. The stack wakes when one is due, and stays up until the gem has enqueued it, or has given up after its minute.
+Rules stay in Redis when the gem is removed, so one that running workers let pass gets no wake for 30 minutes. We ran the gem's 1.8, and only read its 2.
 
-**Test.** `TestAJobOfSidekiqCronGetsItsWake` in `internal/host`, expected to fail.
+**Cost.** An app with a rule for every minute hardly sleeps.
+
+**What remains.** English, Fugit's `L` and `#`, and the gem's own namespaces are not read. Rails' `config.time_zone` is not in Redis, so a rule that names no zone is read in `TZ`.
+Staying awake for a rule that is not understood would end the sleep of apps that use `wake-at` for it. An `awake-until` file serves behind a proxy.
+
+**Tests.** `TestAJobOfSidekiqCronGetsItsWake` and `TestARuleOfSidekiqCronIsDueUntilItIsEnqueued`. The end of `TestARuleOfSidekiqCronIsRead` is expected to fail.
