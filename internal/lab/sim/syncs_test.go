@@ -3,10 +3,12 @@ package sim_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/volume"
 )
 
@@ -59,6 +61,26 @@ func TestNoRowOrJobIsStoredAheadOfASyncThatTheAppTakesForDone(t *testing.T) {
 			if before := watched.latest.BeforeWrite; err != nil || before == nil || before() != nil || watched.flushes == 0 {
 				l.Failf("a write of %s does not wait for /data: %v", server, err)
 			}
+		}
+	})
+}
+
+func TestAMarkThatLosesItsVolumeSaysWhatBecameOfIt(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		p := l.Node(1).Process()
+		m := managerOf(p)
+		visit, err := m.Visit(p.Ctx, stackID, stack.ToRun)
+		if err != nil {
+			l.Failf("no visit: %v", err)
+			return
+		}
+		defer visit.Leave()
+		running, _, _ := visit.Instance(p.Ctx)
+		m.Runner = &watchedRunner{Runner: m.Runner, failsAt: 1}
+		_, _ = running.(*instance).spec.Volume(p.Ctx, app.Web, 0)
+		_, err = verb.Mark(p.Ctx, m, stackID, app.Marked, "label")
+		if !errors.Is(err, stack.ErrUnavailable) || !strings.Contains(err.Error(), "no point was made") {
+			l.Failf("the mark ended with: %v", err)
 		}
 	})
 }

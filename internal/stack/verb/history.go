@@ -28,7 +28,9 @@ func Mark(ctx context.Context, m *stack.Manager, id app.ID, cause app.Cause, lab
 		shortenRecovery(ctx, v)
 	}
 	await, err := v.Mark(ctx, cause, label)
-	if err != nil {
+	if err != nil && (v.Err() != nil || v.Context().Err() != nil) {
+		return ledger.Point{}, stack.Unavailable(fmt.Errorf("no point was made: %w", err))
+	} else if err != nil {
 		return ledger.Point{}, err
 	}
 	point, err := await()
