@@ -26,7 +26,6 @@ import (
 // One that leaves gives its lines to its successor, which keeps them apart: they are nothing new to a follower.
 
 const (
-	maxLogLines = 100_000
 	// logReadsPerToken bounds the logs that a node holds in memory for one caller. Further reads wait.
 	logReadsPerToken = 4
 	logWriteBytes    = 64 << 10
@@ -56,8 +55,8 @@ func (c logCursor) after(other logCursor) bool {
 
 func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	count, err := strconv.Atoi(r.FormValue("lines"))
-	if err != nil || count < 0 || count > maxLogLines {
-		return failure(http.StatusBadRequest, "bad number of lines %q: use 0 to %d", r.FormValue("lines"), maxLogLines)
+	if err != nil || count < 0 || count > client.MaxLogLines {
+		return failure(http.StatusBadRequest, "bad number of lines %q: use 0 to %d", r.FormValue("lines"), client.MaxLogLines)
 	}
 	home, err := a.namedApp(r)
 	if err != nil {

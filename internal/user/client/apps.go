@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -100,6 +101,11 @@ func (c *Client) Abandon(ctx context.Context, name string) error {
 // LogLine is one line of an app's output.
 type LogLine = applog.Line
 
+// MaxLogLines is how far back Logs can begin.
+const MaxLogLines = 100_000
+
+const followedAhead = 10_000
+
 // Logs gives each of the last lines of the app's output to each. With follow it goes
 // on until ctx ends. It wakes nothing.
 func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, each func(LogLine)) error {
@@ -110,7 +116,19 @@ func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, 
 		_, err := c.watch(ctx, http.MethodGet, appPath(name, "/logs?"+query.Encode()), nil, w)
 		w.CloseWithError(err)
 	}()
-	return ReadLogLines(r, each)
+	var err error
+	ahead := make(chan LogLine, min(max(lines, 0), MaxLogLines)+followedAhead) // a node does not wait for a reader that pauses
+	go func() {
+		defer close(ahead)
+		err = ReadLogLines(r, func(line LogLine) { ahead <- line })
+	}()
+	var cut error
+	for line := range ahead {
+		if cut = ctx.Err(); cut == nil {
+			each(line)
+		}
+	}
+	return cmp.Or(err, cut)
 }
 
 // ReadLogLines decodes lines in JSON until r ends.
