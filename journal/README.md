@@ -225,10 +225,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [own-srid-fails-backups](bugs/open/own-srid-fails-backups.md) | C | A PostGIS database gets no backup if a `geography` or generated column uses an SRID of its own. | open |
-| [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | The node's PHP deletes no old session, so they slow wakes, and at about 65,000 fill `/tmp` until a boot. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
-| [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for sidekiq-cron, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
+| [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | partly fixed |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew. | open |
@@ -695,6 +694,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lookalike-keys-wake](bugs/fixed/lookalike-keys-wake.md) | C | An app's own keys passed for a Sidekiq namespace. | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
 | [lost-folder-heals-late](bugs/fixed/lost-folder-heals-late.md) | C | A replica's folder that was lost while its node was down could stay lost until its stack's next wake. | fixed |
+| [mark-says-unmounted](bugs/fixed/mark-says-unmounted.md) | C | `mark` and `fork` could fail with "volume was unmounted", which did not say what became of them. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
@@ -710,6 +710,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [package-json-refused](bugs/fixed/package-json-refused.md) | C | A `package.json` that npm takes was refused with an error about a Go struct. | fixed |
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
+| [paused-logs-are-cut](bugs/fixed/paused-logs-are-cut.md) | C | A long `logs` ended with an error if its reader, such as `less`, paused. | fixed |
+| [php-sessions-pile-up](bugs/fixed/php-sessions-pile-up.md) | C | The node's PHP deleted no old session, so they slowed wakes, and at about 65,000 filled `/tmp` until a boot. | fixed |
 | [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
