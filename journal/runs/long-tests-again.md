@@ -7,7 +7,7 @@ A model ran each once, on four cores that they shared with [the fleet's run](fle
 | Test | Result |
 |---|---|
 | Those of `cluster`, `duplex`, `engine/capture` and `engine/urgent` | Passed |
-| `TestARestartedNodeRegainsTheNumbersThatAreFree` | **Failed** after a minute of tries. Other mounts had numbers as high as those it wanted |
+| `TestARestartedNodeRegainsTheNumbersThatAreFree` | **Failed** after a minute of tries. Other mounts had numbers as high as those it wanted. [Since mended](../bugs/fixed/regain-test-guesses.md) |
 | `TestPromisesHoldWhilePartsArePaged`, `TestPromisesHoldWhenAPowerLossTakesTheMachinesMemory` | Passed |
 | `TestExtraLoadsReportTheirRemovedGuards` | Five planted faults were caught. **`mend` was not** |
 | `TestExtraLoadsKeepTheirPromises` | `archive` passed. **Five failed**, as follows |

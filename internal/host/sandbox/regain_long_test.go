@@ -3,7 +3,9 @@
 package sandbox
 
 import (
+	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/stub"
 )
 
 // Any mount on the machine can take a number while no node holds it, and other tests make many. So this one has several tries.
@@ -41,10 +44,9 @@ func TestARestartedNodeRegainsTheNumbersThatAreFree(t *testing.T) {
 		return devices
 	}
 	opts := Options{EmptyDir: t.TempDir(), NumbersDir: t.TempDir(), NoCgroups: true, Logger: slog.Default()}
-	used := run(opts)
-	for try, deadline := uint32(0), time.Now().Add(time.Minute); ; try++ {
-		high := unix.Minor(used[0]) + 1000 + 100*(try%20) // which no mount gets unasked
-		want := []uint64{unix.Mkdev(0, high+1), unix.Mkdev(0, high)}
+	run(opts)
+	for try, deadline := 0, time.Now().Add(time.Minute); ; try++ {
+		want := freeNumbers(t, 1000+100*(try%20))[:2] // which no mount gets unasked
 		earlier := []shelved{{overlayID: overlayID{dir: "/usr", device: want[0]}}, {overlayID: overlayID{dir: release, device: want[1]}, isRelease: true}}
 		require.NoError(t, (&shelf{numbersDir: opts.NumbersDir}).note("stack", earlier))
 		if got := run(opts); got[0] == want[0] && got[1] == want[1] || time.Now().After(deadline) {
@@ -53,4 +55,24 @@ func TestARestartedNodeRegainsTheNumbersThatAreFree(t *testing.T) {
 			return
 		}
 	}
+}
+
+// freeNumbers returns the lowest that no mount of the machine has, the highest of them first.
+func freeNumbers(t *testing.T, count int) (devices []uint64) {
+	require.NoError(t, stub.OnOwnThread(func() error {
+		r := stageRoot()
+		for i := range count {
+			var got unix.Stat_t
+			at := fmt.Sprint("/", i)
+			r.mkdir(at)
+			r.tmpfs(at, 0, "")
+			r.do("look at "+at, func() error { return unix.Stat(r.dir+at, &got) })
+			devices = append(devices, got.Dev)
+		}
+		r.do("free them", func() error { return unix.Unmount(r.dir, unix.MNT_DETACH) })
+		return r.err
+	}))
+	slices.Sort(devices)
+	slices.Reverse(devices)
+	return devices
 }
