@@ -24,7 +24,7 @@ func (b *Box) coverReplaced() (failed error) {
 	b.files.mu.RUnlock()
 	for cell, shown := range cells {
 		if shown != nil && shown.at == AppDir { // not PostgreSQL, which must keep its modules
-			failed = errors.Join(failed, b.coverIn(cell, append(cell.heldPaths(), shared...)))
+			failed = errors.Join(failed, b.coverIn(cell, append(cell.heldPaths(), shared...)), b.factory.followSockets(cell, shared))
 		}
 	}
 	return failed
@@ -58,7 +58,7 @@ func (b *Box) coverIn(c *Cell, held []string) error {
 		latest := f.views[len(f.views)-1]
 		maps.DeleteFunc(c.covers, func(covered string, _ *view) bool { return within(covered, path) })
 		c.covers[path] = latest // also if it fails, as for a file that has become a folder
-		if err := c.cover(path, latest); err != nil {
+		if err := c.mountFrom(latest.namespace, path, func() {}); err != nil {
 			return &os.PathError{Op: "cover", Path: path, Err: err}
 		}
 	}
@@ -99,15 +99,15 @@ func (c *Cell) viewAt(path string) *view {
 	return c.view
 }
 
-// cover mounts a view's file or folder on the cell's.
-func (c *Cell) cover(path string, from *view) error {
+// mountFrom mounts another namespace's file or folder on the cell's. It calls prepare within the cell's.
+func (c *Cell) mountFrom(from *os.File, path string, prepare func()) error {
 	namespace, err := c.openMounts()
 	if err != nil {
 		return err
 	}
 	defer namespace.Close()
 	return stub.OnOwnThread(func() error {
-		if err := enter(from.namespace, unix.CLONE_NEWNS); err != nil {
+		if err := enter(from, unix.CLONE_NEWNS); err != nil {
 			return err
 		}
 		tree, err := cloneTree(path, readOnly)
@@ -118,6 +118,7 @@ func (c *Cell) cover(path string, from *view) error {
 		if err := enter(namespace, unix.CLONE_NEWNS); err != nil {
 			return err
 		}
+		prepare()
 		return (&root{}).attach(tree, path)
 	})
 }

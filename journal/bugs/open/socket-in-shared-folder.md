@@ -1,11 +1,14 @@
-# A Unix socket in a shared folder refuses connections unless it is shared by itself, and an awake app misses it once its server has made it anew.
+# A Unix socket in a shared folder refuses connections unless it is shared by itself.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** the author of [the overlays](../../design/own-overlays.md) and their tester, both models. `193cba1` had a plain mount there.
 
-**Cause.** Linux finds a socket by its inode, and an overlay has inodes of its own. A socket that is shared by itself is a mount, which stays with the old inode until the stack's next wake.
+**Cause.** Linux finds a socket by its inode, and an overlay has inodes of its own.
 
-**A way.** The check that covers replaced files every 10 s could mount the new socket too. Finding the sockets in a folder takes a walk of it.
+**Fixed.** A socket that is shared by itself is a mount, which stayed with the old inode until the stack's next wake. The check of every 10 s now mounts the new one (`TestAnAwakeAppReachesASharedSocketThatWasMadeAnew`).
+Plain files are left alone: the old mount must go first, and a reader would meanwhile find the file empty.
 
-**Test.** `images/socket_in_shared_folder.py` in `test/known`, expected to fail. It shows the refusal, and not the socket that is made anew.
+**Not attempted** for folders. It takes a walk of each, again and again, and would open to every tenant sockets that the manual says are closed.
+
+**Test.** `images/socket_in_shared_folder.py` in `test/known`, expected to fail.
