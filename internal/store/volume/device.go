@@ -27,6 +27,8 @@ const (
 	removalPatience = 5 * time.Second
 	// loopLinger lets the sandboxes that have the mount end first.
 	loopLinger = 2 * time.Second
+	// freeLowLoops is how many devices other programs can take meanwhile.
+	freeLowLoops = 4
 )
 
 // mountConnection mounts a FUSE connection, and returns the name that its device number follows from.
@@ -138,4 +140,24 @@ func removeIdleDevices() {
 			_ = controlLoop(unix.LOOP_CTL_REMOVE, number)
 		}
 	}
+}
+
+// offerLowDevices keeps other programs off a volume's device, which is empty and so counts as free. The kernel hands out the lowest.
+func offerLowDevices() {
+	for _, number := range missingLowDevices("/sys/block") {
+		_ = controlLoop(unix.LOOP_CTL_ADD, number) // at worst a wake gets the spare
+	}
+}
+
+func missingLowDevices(blockDir string) (missing []int) {
+	for number, free := 0, 0; free < freeLowLoops; number++ {
+		device := fmt.Sprint(blockDir, "/loop", number)
+		if unix.Access(device+"/loop", unix.F_OK) == nil { // it has a file
+			continue
+		}
+		if free++; unix.Access(device, unix.F_OK) != nil {
+			missing = append(missing, number)
+		}
+	}
+	return missing
 }

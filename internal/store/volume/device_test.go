@@ -80,3 +80,11 @@ func TestAVolumeWhoseDeviceIsTakenGetsTheSpare(t *testing.T) {
 		require.Equal(t, want, mounted.DeviceName())
 	}
 }
+
+func TestOtherProgramsAreLeftFreeDevicesBelowTheVolumes(t *testing.T) {
+	block := t.TempDir()
+	for _, name := range []string{"loop0/loop", "loop1", "loop2/loop", "loop4/loop"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(block, name), 0o755))
+	}
+	require.Equal(t, []int{3, 5, 6}, missingLowDevices(block))
+}

@@ -209,6 +209,9 @@ func (f *fileSystem) flush() (err error) {
 func (m *Mounted) Abort() {
 	m.abort.Do(func() {
 		m.fs.fail(ErrAborted)
+		if m.deviceName != "" {
+			go offerLowDevices()
+		}
 		if err := errors.Join(unmount(m.dir), os.Remove(m.dir)); err != nil {
 			slog.Warn("unmount volume", "dir", m.dir, "err", err)
 		}

@@ -6,6 +6,6 @@ Status: open. Rank C.
 
 **Cause.** Redis must write its keys where no image will do. It cannot if the app has [barred both ways to ask it](../fixed/redis-refuses-shutdown.md), a script runs for over a minute or the disk stays full for 30 s, and [an earlier Redis](../fixed/later-redis-loses-keys.md) cannot read them. `status` and `prepare-reboot` report the loss. A cgroup above the node's own [is not watched](../../runs/breaking-keeping.md).
 
-**Not attempted.** A durable cache keeps its keys in each case.
+**Not attempted.** A durable cache keeps its keys in each case. Pinning `shutdown-on-sigterm` would close only the first, by refusing an app that has itself asked for no save.
 
 **Test.** `TestAStopThatLosesTheKeysSaysSo`, of which keeping them is expected to fail.
