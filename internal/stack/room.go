@@ -48,9 +48,9 @@ func (m *Manager) diskFree(id app.ID) int64 {
 // HistoryRoom returns what a stack's points may take. The disks have a say only over the automatic ones.
 func (m *Manager) HistoryRoom(id app.ID, state ledger.State) ledger.Room {
 	own, dataBytes := state.LargestDiskBytes(), state.DataBytes+state.DBBytes+state.CacheBytes
-	automatic, forArchive := own, own
+	automatic, forArchive, atRest := own, own, own
 	for node, free := range m.disks(id) {
-		forArchive = min(forArchive, room.ForArchive(dataBytes, free))
+		forArchive, atRest = min(forArchive, room.ForArchive(dataBytes, free)), min(atRest, room.ForArchiveAtRest(free))
 		if room.IsShort(dataBytes, free) {
 			automatic = 0
 		} else if room.IsTight(dataBytes, free) || m.Cramped != nil && m.Cramped(node) {
@@ -60,7 +60,7 @@ func (m *Manager) HistoryRoom(id app.ID, state ledger.State) ledger.Room {
 	if failpoint.Removed(failpoint.Rank) {
 		own = automatic
 	}
-	return ledger.Room{Bytes: own, AutomaticBytes: automatic, ArchiveBytes: forArchive, BundleBytes: m.Bundles.SizeOfAll}
+	return ledger.Room{Bytes: own, AutomaticBytes: automatic, ArchiveBytes: forArchive, RestingBytes: atRest, BundleBytes: m.Bundles.SizeOfAll}
 }
 
 // CheckRoom returns room.ErrShort unless each of a stack's replicas can spare replicaBytes, and this node scratchBytes on top.

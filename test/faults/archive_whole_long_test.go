@@ -4,9 +4,11 @@ package faults
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/known"
 	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
@@ -30,4 +32,45 @@ func TestWholeUploadsFromAShortDiskAreOneHistory(t *testing.T) {
 	listing, err := c.API(n).ListArchive(c.Context(), client.ArchiveSource{App: "shop"})
 	require.NoError(t, err)
 	require.Len(t, listing.Held, 1, "another history is never deleted")
+}
+
+func TestADatabaseOnAnAllButFullDiskIsArchived(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, loneArchivingNode(t))
+	n := c.Nodes[0]
+	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=900m", "tmpfs")
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	c.SQL("shop", "create table t as select generate_series(1, 10000) n")
+	before := runAndArchive(t, c, "true")
+	leaveFree(t, n.Dir, 62<<20)
+	time.Sleep(12 * time.Second)
+	for range 3 {
+		c.SQL("shop", "update t set n = n + 1")
+		c.SQL("shop", "select sum(n) from t")
+		c.Sleep("shop")
+	}
+	for c.Status("shop").Archive.Point <= before+5 {
+		t.Log(c.Status("shop").Archive)
+		time.Sleep(20 * time.Second)
+	}
+}
+
+func TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, loneArchivingNode(t))
+	n := c.Nodes[0]
+	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	leaveFree(t, n.Dir, 80<<20)
+	awaitRefusedMark(c)
+	before := runAndArchive(t, c, "touch", "/data/first")
+	command := c.Command("run", "shop", "sh", "-c", "dd of=/data/second conv=fsync </dev/null; sleep 70; echo; sleep 60")
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	after := c.Status("shop").Archive.Point
+	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, after, before) })
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/known"
+	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 
@@ -91,10 +91,17 @@ func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 
 	leaveFree(t, n.Dir, 80<<20)
 	last := write("e")
-	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, last, after) })
+	require.Greater(t, last, after)
+	for _, word := range []string{"one", "two", "six"} { // the point of a sleep refuses no overwrite
+		runAndArchive(t, c, "sh", "-c", "yes "+word+" | dd of=/data/e bs=64K count=1 iflag=fullblock conv=notrunc,fsync")
+	}
+	listing, err := c.API(n).ListArchive(c.Context(), client.ArchiveSource{App: "shop"})
+	require.NoError(t, err)
+	require.Len(t, listing.Held, 1, "another history is never deleted")
 
 	c.Kill()
 	c = harness.Start(t, opts)
 	c.Tidewell("restore-cluster")
 	c.Tidewell("run", "shop", "ls", "/data/c", "/data/d")
+	require.Equal(t, "six", c.Tidewell("run", "shop", "sh", "-c", "uniq /data/e"))
 }

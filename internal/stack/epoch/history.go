@@ -17,6 +17,8 @@ import (
 const (
 	// pointAfter is how long a write waits for a point, and roomLook how often the history's room is checked meanwhile.
 	pointAfter, roomLook = time.Minute, 2 * time.Second
+	// A stack that can only be uploaded whole waits between two uploads, since each copy stays for a day.
+	wholeUploadGapPerMiB, longestWholeUploadGap = 8 * time.Second, 6 * time.Hour
 )
 
 // Why no point is made.
@@ -92,7 +94,11 @@ func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error
 }
 
 // planEdit returns how the history is to change now, or nil. With a cause that includes a new point, unless the error says why not.
-func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal error) {
+func (e *Epoch) planEdit(cause app.Cause, label string) (*ledger.Edit, error) {
+	return e.planEditWhile(false, cause, label)
+}
+
+func (e *Epoch) planEditWhile(sealing bool, cause app.Cause, label string) (_ *ledger.Edit, refusal error) {
 	if err := e.tenure.Level().Require(format.Five, "history"); err != nil {
 		return nil, err
 	}
@@ -118,6 +124,11 @@ func (e *Epoch) planEdit(cause app.Cause, label string) (_ *ledger.Edit, refusal
 	short := space.AutomaticBytes == 0
 	if short && archived {
 		space.AutomaticBytes = space.ArchiveBytes
+	}
+	if sealing && archived && space.AutomaticBytes == 0 { // until dropRestingPoints
+		if space.AutomaticBytes = space.RestingBytes; !wholeUploadIsDue(state, e.now()) {
+			cause = ""
+		}
 	}
 	excess, bytes, err := e.tenure.Machine().Fit(state, space)
 	if err != nil {
@@ -182,6 +193,23 @@ func (e *Epoch) editAtSeal() *ledger.Edit {
 	if e.State().DiffersFromNewestPoint() {
 		cause = app.AtSleep
 	}
-	edit, _ := e.planEdit(cause, "")
+	edit, _ := e.planEditWhile(true, cause, "")
 	return edit
+}
+
+// wholeUploadIsDue counts from when the point of the last one had to go.
+func wholeUploadIsDue(state ledger.State, now time.Time) bool {
+	gap := time.Duration((state.DataBytes+state.DBBytes)>>20) * wholeUploadGapPerMiB
+	return now.Sub(time.UnixMilli(state.History.Squeeze.UnixMS)).Abs() >= min(gap, longestWholeUploadGap)
+}
+
+// dropRestingPoints precedes a mount, whose overwrites they would have refused. After a failure followWrites tries again.
+func (e *Epoch) dropRestingPoints(store *volume.Store) {
+	if _, archived := e.node.ArchiveBases(); !archived || e.node.HistoryRoom(e.State()).ArchiveBytes > 0 {
+		return
+	}
+	if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
+		<-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
+	}
+	_ = store.Sweep()
 }

@@ -62,6 +62,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 			e.leaveFailedReplica(err)
 			return "", err
 		}
+		e.dropRestingPoints(store)
 		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
 		opts := volume.MountOptions{
 			Unlisted: service.StagingFolder,

@@ -16,6 +16,8 @@ type Room struct {
 	AutomaticBytes int64
 	// ArchiveBytes is what a short disk can still spare for the points that the archive needs.
 	ArchiveBytes int64
+	// RestingBytes is the same while nothing can be overwritten.
+	RestingBytes int64
 	// BundleBytes returns what some releases' files take together.
 	BundleBytes func(digests []string) int64
 }

@@ -48,5 +48,10 @@ func ToUnshare(usedBytes, freeBytes int64) int64 {
 
 // ForArchive returns what the points that the archive needs may take of a short disk. They go well before they would cost a write.
 func ForArchive(dataBytes, freeBytes int64) int64 {
-	return min(max(ToUnshare(dataBytes, freeBytes)-archiveSlackBytes, 0)/2, TightHistoryBytes)
+	return ForArchiveAtRest(ToUnshare(dataBytes, freeBytes))
+}
+
+// ForArchiveAtRest is ForArchive for a sleeping app, which overwrites nothing.
+func ForArchiveAtRest(freeBytes int64) int64 {
+	return min(max(freeBytes-archiveSlackBytes, 0)/2, TightHistoryBytes)
 }

@@ -135,6 +135,13 @@ func (st *state) revive(index uint64) error {
 	return nil
 }
 
+// Sweep lets the blocks of dropped points count as the present's alone, ahead of the next checkpoint.
+func (s *Store) Sweep() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	return s.sweep()
+}
+
 // sweep gives up the slots of the points that are gone. It needs saving, and lets Apply go on while it reads.
 func (s *Store) sweep() error {
 	for {
