@@ -57,11 +57,16 @@ func rewindAndUndo(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, []string{"old", "old", "old", "old"}, words())
 	require.Equal(t, "0", c.Tidewell("redis", name, "dbsize"))
 	c.Tidewell("redis", name, "set", "abandoned", "1")
-	c.Tidewell(strings.Fields(undo + " --yes --keep-env")...)
+	require.Contains(t, c.Refused("rewind", name, "--to", "all well", "--yes", "--load-cache"), "no cache to load")
+	c.Tidewell(strings.Fields(undo + " --yes --keep-env --load-cache")...)
 	require.Equal(t, []string{"new", "new", "old", "new"}, words())
 	require.Equal(t, "4", c.Tidewell("redis", name, "dbsize"))
 	require.Equal(t, "a\nb", c.Tidewell("redis", name, "lrange", "queue:mail", "0", "9"))
 	require.Equal(t, []string{"mark all well", "before deploy", "before rewind", "after rewind", "before rewind", "after rewind"}, pointsOf(t, c, name))
+
+	require.Equal(t, "3", c.Tidewell("redis", name, "rpush", "queue:mail", "c"))
+	c.Tidewell(strings.Fields(undo + " --yes --keep-env")...)
+	require.Equal(t, "0", c.Tidewell("redis", name, "llen", "queue:mail"), "the cache never goes back")
 }
 
 func historyKeepsToItsRoom(t *testing.T, c *harness.Cluster, name string) {

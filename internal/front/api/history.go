@@ -79,7 +79,7 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 		return err
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
-		done, err := verb.Rewind(call.Context(), a.Stacks, call.id, asked.To, func(current app.Release, version int) (app.Release, error) {
+		done, err := verb.Rewind(call.Context(), a.Stacks, call.id, ledger.Rewind{To: asked.To, LoadCache: asked.LoadCache}, func(current app.Release, version int) (app.Release, error) {
 			next, err := a.nextRelease(call, client.Change{Rollback: version, KeepEnv: asked.KeepEnv}, current, events.Stderr())
 			next.Note = fmt.Sprintf("rewind to point %d, with v%d", asked.To, version)
 			return next, err

@@ -85,7 +85,7 @@ func (l *pointsRun) markOrRewind(p caller) (done bool) {
 			var rewound verb.Rewound
 			if step.To == 0 {
 				made, err = verb.Mark(ctx, managerOf(home), stackID, app.Marked, "label")
-			} else if rewound, err = verb.Rewind(ctx, managerOf(home), stackID, step.To, sameRelease); l.unsure == 0 {
+			} else if rewound, err = verb.Rewind(ctx, managerOf(home), stackID, ledger.Rewind{To: step.To}, sameRelease); l.unsure == 0 {
 				made.ID = rewound.Undo
 			}
 			step.Made, done = made.ID, err == nil

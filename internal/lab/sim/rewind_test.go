@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
 )
 
@@ -26,7 +27,7 @@ func TestARewindWhoseCallerHasLeftNeverHappens(t *testing.T) {
 		require.NoError(t, err)
 		ctx, leave := context.WithCancel(home.Ctx)
 		time.AfterFunc(2*time.Second, leave)
-		_, err = verb.Rewind(ctx, m, stackID, mark.ID, sameRelease)
+		_, err = verb.Rewind(ctx, m, stackID, ledger.Rewind{To: mark.ID}, sameRelease)
 		request.Done()
 		l.Sleep(time.Hour)
 		state, _ := m.Peek(stackID)

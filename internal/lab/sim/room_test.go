@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/room"
 )
@@ -24,7 +25,7 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 		l.write(home)
 		mark, markErr := verb.Mark(home.Ctx, m, stackID, app.Marked, "monday")
 		l.write(home)
-		rewound, err := verb.Rewind(home.Ctx, m, stackID, mark.ID, sameRelease)
+		rewound, err := verb.Rewind(home.Ctx, m, stackID, ledger.Rewind{To: mark.ID}, sameRelease)
 		if err := errors.Join(markErr, err); err != nil {
 			l.Failf("mark and rewind: %v", err)
 		}
@@ -42,7 +43,7 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 			left = append(left, p.Cause)
 		}
 		l.diskFree[3].Store(100 << 30)
-		if _, err := verb.Rewind(home.Ctx, m, stackID, rewound.Undo, sameRelease); err != nil {
+		if _, err := verb.Rewind(home.Ctx, m, stackID, ledger.Rewind{To: rewound.Undo}, sameRelease); err != nil {
 			l.Failf("undo the rewind: %v", err)
 		}
 		return 0

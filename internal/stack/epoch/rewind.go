@@ -20,8 +20,9 @@ var (
 
 // Rewind is a sleep that saves no image, and whose seal takes the volumes back to a point.
 type Rewind struct {
-	To      uint64
-	Release app.Release // the next
+	To        uint64
+	LoadCache bool
+	Release   app.Release // the next
 	// Wanted calls the rewind off if it ends before the seal.
 	Wanted context.Context
 }
@@ -106,6 +107,6 @@ func (r Rewind) record(used []app.Part, now time.Time) ledger.Record {
 	}
 	return ledger.Record{
 		Kind: ledger.KindSeal, Seal: seal, Release: r.Release,
-		Rewind: ledger.Rewind{To: r.To, UnixMS: now.UnixMilli()},
+		Rewind: ledger.Rewind{To: r.To, UnixMS: now.UnixMilli(), LoadCache: r.LoadCache},
 	}
 }

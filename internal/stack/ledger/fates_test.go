@@ -102,7 +102,7 @@ func TestEveryFieldHasItsFate(t *testing.T) {
 
 	rewound, next := full, release
 	next.Version++
-	require.Equal(t, Accepted, rewound.Apply(9, Record{Kind: KindSeal, Epoch: 1, Seq: 2, Release: next, Rewind: Rewind{To: 1}}))
+	require.Equal(t, Accepted, rewound.Apply(9, Record{Kind: KindSeal, Epoch: 1, Seq: 2, Release: next, Rewind: Rewind{To: 1, LoadCache: true}}))
 
 	begin := func(origin Origin) (s State) {
 		require.Equal(t, Accepted, s.Apply(8, Record{Kind: KindActivate}))

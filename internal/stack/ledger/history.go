@@ -226,7 +226,7 @@ func (s *State) rewind(index uint64, r Rewind) {
 	}
 	p.ID, p.UnixMS, p.Cause, p.Label, p.Version = index, r.UnixMS, app.AfterRewind, "", s.Releases[len(s.Releases)-1].Version
 	s.History.Points = append(slices.Clip(s.History.Points), p)
-	if s.DurableCache = slices.Contains(s.History.WithCache, r.To); s.DurableCache {
+	if s.DurableCache = r.LoadCache && slices.Contains(s.History.WithCache, r.To); s.DurableCache {
 		s.CacheWritten = index
 	}
 }

@@ -178,7 +178,7 @@ func TestThePointOfAFailedRewindBringsNoCacheBack(t *testing.T) {
 	rewind := func(to uint64) (undo uint64) {
 		s.Open = true
 		undo = apply(begin)
-		apply(Record{Kind: KindSeal, Release: app.Release{Version: len(s.Releases) + 1}, Rewind: Rewind{To: to, UnixMS: 1}})
+		apply(Record{Kind: KindSeal, Release: app.Release{Version: len(s.Releases) + 1}, Rewind: Rewind{To: to, UnixMS: 1, LoadCache: true}})
 		return undo
 	}
 	undo := rewind(apply(begin))

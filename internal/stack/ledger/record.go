@@ -75,10 +75,12 @@ type Record struct {
 	Origin Origin `cbor:"80,keyasint,omitzero" level:"5"`
 }
 
-// Rewind takes the volumes back to a point, and leaves the cache's file stale unless the point has one.
+// Rewind takes the volumes back to a point, and leaves the cache's file stale.
 type Rewind struct {
 	To     uint64 `cbor:"1,keyasint,omitempty" level:"5"`
 	UnixMS int64  `cbor:"2,keyasint,omitempty" level:"5"`
+	// LoadCache puts the point's file in its place, if it has one.
+	LoadCache bool `cbor:"3,keyasint,omitempty" level:"6"`
 }
 
 // Rewinds reports whether the record is a rewind's seal.

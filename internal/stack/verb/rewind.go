@@ -30,7 +30,7 @@ type Rewound struct {
 // Rewind takes the database and the files back to a point, and empties the cache. Edit turns the point's release into the next.
 // Requests get an eviction's grace, and new ones wait. One record decides it all, so a failure changes nothing,
 // unless it says that it may have. The stack is left asleep with no image.
-func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to uint64, edit func(current app.Release, version int) (app.Release, error)) (Rewound, error) {
+func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to ledger.Rewind, edit func(current app.Release, version int) (app.Release, error)) (Rewound, error) {
 	v, err := m.Visit(ctx, id, stack.ToRewind)
 	if err != nil {
 		return Rewound{}, err
@@ -70,23 +70,25 @@ func Rewind(ctx context.Context, m *stack.Manager, id app.ID, to uint64, edit fu
 	return Rewound{next, undoOf(state.History.Points, next.Version)}, nil
 }
 
-func planRewind(ctx context.Context, v stack.Visit, to uint64, edit func(app.Release, int) (app.Release, error)) (next app.Release, withdraw func() bool, _ error) {
+func planRewind(ctx context.Context, v stack.Visit, to ledger.Rewind, edit func(app.Release, int) (app.Release, error)) (next app.Release, withdraw func() bool, _ error) {
 	done, err := v.BeginChange()
 	if err != nil {
 		return next, nil, err
 	}
 	defer done()
 	state := v.State()
-	point, err := state.History.Find(app.Moment{ID: to})
+	point, err := state.History.Find(app.Moment{ID: to.To})
 	if err != nil {
 		return next, nil, err
+	} else if to.LoadCache && !state.IsWayBackWithCache(to.To) {
+		return next, nil, fmt.Errorf("%w with a cache: only the way back from a rewind has one, if that was durable", ledger.ErrNoPoint)
 	}
 	current, _ := state.Release()
 	if next, err = edit(current, point.Version); cmp.Or(err, ctx.Err()) != nil {
 		return next, nil, cmp.Or(err, ctx.Err())
 	}
 	next.StampAs(current.Version + 1)
-	withdraw, err = v.PlanRewind(epoch.Rewind{To: to, Release: next, Wanted: ctx})
+	withdraw, err = v.PlanRewind(epoch.Rewind{To: to.To, LoadCache: to.LoadCache, Release: next, Wanted: ctx})
 	return next, withdraw, err
 }
 

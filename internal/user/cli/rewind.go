@@ -12,10 +12,11 @@ import (
 )
 
 type rewindVerb struct {
-	App     appArg      `embed:""`
-	To      string      `required:"" placeholder:"POINT" help:"A label or number from 'tidewell history', a time in UTC such as '2030-01-31 12:00', or an age such as 10m."`
-	KeepEnv bool        `help:"Keep the current variables."`
-	Consent consentFlag `embed:""`
+	App       appArg      `embed:""`
+	To        string      `required:"" placeholder:"POINT" help:"A label or number from 'tidewell history', a time in UTC such as '2030-01-31 12:00', or an age such as 10m."`
+	KeepEnv   bool        `help:"Keep the current variables."`
+	LoadCache bool        `help:"Fill the emptied cache with the jobs and keys of the point. Only the way back from a rewind has those."`
+	Consent   consentFlag `embed:""`
 }
 
 func (v *rewindVerb) Run(ctx context.Context, api *client.Client) error {
@@ -23,6 +24,8 @@ func (v *rewindVerb) Run(ctx context.Context, api *client.Client) error {
 	preview, err := api.PreviewRewind(ctx, name, v.To)
 	if err != nil {
 		return err
+	} else if v.LoadCache && !preview.PointHasCache { // a home of an earlier release would ignore it
+		return fmt.Errorf("point %d has no cache to load: only the way back from a rewind has one, if that was durable", preview.Point.ID)
 	}
 	warning := printable(v.describe(preview))
 	if v.Consent.Yes {
@@ -31,13 +34,17 @@ func (v *rewindVerb) Run(ctx context.Context, api *client.Client) error {
 	if err := v.Consent.confirm(ctx, name, warning); err != nil {
 		return err
 	}
-	end, err := api.Rewind(ctx, name, client.Rewind{To: preview.Point.ID, MadeAt: preview.Point.Time, KeepEnv: v.KeepEnv}, os.Stderr)
+	end, err := api.Rewind(ctx, name, client.Rewind{To: preview.Point.ID, MadeAt: preview.Point.Time, KeepEnv: v.KeepEnv, LoadCache: v.LoadCache}, os.Stderr)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("%s is back at point %d, as v%d\n", name, preview.Point.ID, end.Version)
 	if end.Undo != 0 {
-		fmt.Printf("To undo that: tidewell rewind %s --to %d\n", name, end.Undo)
+		undo := fmt.Sprintf("tidewell rewind %s --to %d", name, end.Undo)
+		if preview.UndoHasCache {
+			fmt.Fprintf(os.Stderr, "Point %d keeps the cache's jobs and keys. Add --load-cache to an undo to get them back.\n", end.Undo)
+		}
+		fmt.Println("To undo that:", undo)
 	}
 	if end.BootFailure != "" {
 		return fmt.Errorf("the app is rewound, but did not boot: %s", end.BootFailure)
@@ -53,12 +60,14 @@ func (v *rewindVerb) describe(preview client.RewindPreview) string {
 		text += fmt.Sprintf("These variables go back too, unless you add --keep-env: %s.\n", strings.Join(preview.Variables, ", "))
 	}
 	if preview.UndoHasCache {
-		text += "It takes the present cache away, until you undo it."
+		text += "It empties the cache, and keeps a copy for an undo with --load-cache."
 	} else {
 		text += "It empties the cache for good."
 	}
-	if preview.PointHasCache {
-		text += " The cache of that point comes back, with its jobs."
+	if v.LoadCache {
+		text += " The jobs and keys of that point are loaded, with the values that they had then."
+	} else if preview.PointHasCache {
+		text += " That point has a cache, whose jobs and keys come back only if you add --load-cache."
 	}
 	if preview.Uncounted != "" {
 		return text + " Its queued jobs could not be counted: " + preview.Uncounted

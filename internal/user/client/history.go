@@ -54,9 +54,9 @@ type RewindPreview struct {
 	// QueuedJobs counts BullMQ's and Sidekiq's, unless Uncounted says why not.
 	QueuedJobs int64  `json:"queued_jobs"`
 	Uncounted  string `json:"uncounted,omitempty"`
-	// UndoHasCache says that the way back would bring the cache back too.
+	// UndoHasCache says that the way back would hold the cache too.
 	UndoHasCache bool `json:"undo_has_cache,omitempty"`
-	// PointHasCache says that the point's own cache comes back.
+	// PointHasCache says that the point has a cache for Rewind.LoadCache.
 	PointHasCache bool `json:"point_has_cache,omitempty"`
 }
 
@@ -71,6 +71,8 @@ type Rewind struct {
 	KeepEnv bool   `json:"keep_env,omitempty"`
 	// MadeAt, unless zero, is the point's time. The name's next app may have another point of that number.
 	MadeAt time.Time `json:"made_at,omitzero"`
+	// LoadCache fills the emptied cache with the keys that the point has.
+	LoadCache bool `json:"load_cache,omitempty"`
 }
 
 // Rewind returns once the app has booted on the point's data, or has failed to: see End.BootFailure.

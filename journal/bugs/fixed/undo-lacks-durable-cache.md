@@ -8,7 +8,7 @@ Status: fixed. Rank A.
 
 **Cause.** No point held the cache's volume.
 
-**Fix.** From format level 6 on, the point before a rewind holds that volume if the cache is durable. A rewind to such a point takes the volume back and marks its file as current. The parts are frozen for that point, so the jobs match the rows.
+**Fix.** From format level 6 on, the point before a rewind holds that volume if the cache is durable. A rewind to such a point, [with `--load-cache`](undo-takes-cache-back.md), takes the volume back and marks its file as current. The parts are frozen for that point, so the jobs match the rows.
 
 **Not chosen.** Every point could hold the cache. But each rewrite would then stay on the disk, and a rewind would run jobs again that have sent their mail.
 
