@@ -105,3 +105,25 @@ func TestASkippedExtensionsTableBarsARestoreOnlyIfItHasRows(t *testing.T) {
 	require.ErrorContains(t, load("1\n"), "layers")
 	require.NoError(t, load(""))
 }
+
+func TestTablesThatAreTruncatedAgainstTheirOrderFailNeitherTheDumpNorTheApp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	db := s.database()
+	_, err := db.Exec(s.context(), `CREATE TABLE a AS SELECT 'always'; CREATE TABLE "b
+		b" (); CREATE TABLE c ()`)
+	require.NoError(t, err)
+	var dumped atomic.Bool
+	var dump bytes.Buffer
+	go func() {
+		defer dumped.Store(true)
+		_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
+	}()
+	for !dumped.Load() {
+		_, err := db.Exec(s.context(), `DO $$ BEGIN FOR i IN 1..10 LOOP TRUNCATE c; PERFORM pg_sleep(0.05); TRUNCATE "b
+		b", a; INSERT INTO a VALUES ('always'); COMMIT; END LOOP; END $$`)
+		require.NoError(t, err)
+	}
+	require.NoError(t, err)
+	require.Contains(t, rowsOf(t, &dump), "FROM stdin;\nalways\n\\.")
+}

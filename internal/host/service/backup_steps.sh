@@ -28,9 +28,10 @@ dump_needs() {
 }
 
 BEGIN='BEGIN ISOLATION LEVEL REPEATABLE READ'
-BEGIN_WITH_LOCKS="SELECT coalesce('LOCK ' || string_agg('ONLY ' || oid::regclass, ', ' ORDER BY oid) || ' IN ACCESS SHARE MODE', '') AS locks FROM pg_class
-	WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') \\gset
-	$BEGIN; :locks"
+TABLES="SELECT oid::regclass FROM pg_class
+	WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid"
+# A dump that holds one lock and waits for another gives way before PostgreSQL looks for a deadlock, which might end the app's transaction.
+LOCK_WAIT_MS=800
 OUTDATED=75 # service.OutdatedStatus
 MIGRATED=76 # service.MigratedStatus
 # Changes with whatever check_generated has found to be right.
@@ -52,6 +53,32 @@ changed_since_snapshot() {
 	if [ -n "$(sed -n "${of_schema}p" changes)" ] && schemas_kept_names; then sed "${of_schema}d" changes; else cat changes; fi
 }
 
+# Has the coprocess begin with a lock on every table. It waits for good only for the first, and a table that takes too long goes first in the next round.
+begin_with_locks() {
+	local tables wait_ms at state
+	ask --username="$1" --record-separator-zero --command "$TABLES" >tables && mapfile -d '' tables <tables || return
+	echo '\set ON_ERROR_STOP off' >&"${COPROC[1]}"
+	for ((wait_ms = 100; wait_ms <= LOCK_WAIT_MS; wait_ms += 10)); do
+		echo "$BEGIN;" >&"${COPROC[1]}"
+		for at in "${!tables[@]}"; do
+			echo "LOCK ONLY ${tables[at]} IN ACCESS SHARE MODE \; SET LOCAL lock_timeout = $wait_ms; \echo :SQLSTATE" >&"${COPROC[1]}"
+			read -r state <&"${COPROC[0]}" || return
+			case $state in
+			00000) continue ;;
+			55P03 | 40P01) ;;                    # too long, or a deadlock
+			42P01 | 3F000) return "$OUTDATED" ;; # it is gone
+			*) return 1 ;;
+			esac
+			tables=("${tables[at]}" "${tables[@]:0:at}" "${tables[@]:at+1}")
+			echo 'ROLLBACK;' >&"${COPROC[1]}"
+			continue 2
+		done
+		echo '\set ON_ERROR_STOP on' >&"${COPROC[1]}"
+		return 0
+	done
+	return "$OUTDATED"
+}
+
 # pg_dump's snapshot covers the rows that it selects. But names are looked up, and definitions and values printed, by the
 # present catalog; and a table that is rewritten before pg_dump locks it looks empty. So the catalog must not have moved on.
 # pg_dump writes nothing until it has its locks and all definitions, and up to then the dump can begin again.
@@ -59,13 +86,13 @@ changed_since_snapshot() {
 dump_as() (
 	generators=$(ask --command "$GENERATORS") && (check_generated "$PGPORT") || exit
 	coproc ask --username="$1" --port="${2:-$PGPORT}"
-	if [ -n "$2" ]; then begin=$BEGIN_WITH_LOCKS; else begin=$BEGIN; fi
-	echo "$begin; SELECT pg_export_snapshot();" >&"${COPROC[1]}"
+	if [ -n "$2" ]; then begin_with_locks "$1" || exit; else echo "$BEGIN;" >&"${COPROC[1]}"; fi
+	echo 'SELECT pg_export_snapshot();' >&"${COPROC[1]}"
 	read -r snapshot <&"${COPROC[0]}" || exit
-	if [ -n "$2" ]; then source=--port=$2; else source=--snapshot=$snapshot; fi
+	if [ -n "$2" ]; then source=(--port="$2"); else source=(--snapshot="$snapshot" --lock-wait-timeout="$LOCK_WAIT_MS"); fi
 	status=0
-	pg_dump --format=custom --no-owner --no-acl --username="$1" "$source" | {
-		read -rN1 first
+	pg_dump --format=custom --no-owner --no-acl --username="$1" "${source[@]}" | {
+		read -rN1 first || ! grep -qE 'statement timeout|deadlock detected' complaints || exit "$OUTDATED"
 		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
 		comparisons=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COMPARISONS") || exit
 		changed=$(changed_since_snapshot .) && now=$(ask --command "$GENERATORS") || exit
@@ -88,11 +115,11 @@ dump() {
 		status=0
 		dump_as "$role" "${2:-}" 2>complaints || status=$?
 		if [ "$status" != "$OUTDATED" ]; then
-			cat complaints >&2
+			uniq complaints >&2
 			return "$status"
 		fi
 	done
-	cat complaints >&2
+	uniq complaints >&2
 	return "$OUTDATED"
 }
 
