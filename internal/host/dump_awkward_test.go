@@ -89,10 +89,31 @@ func TestAColumnThatNeedsALaterTablesRowIsBackedUp(t *testing.T) {
 	s := puppetStack(t, Options{})
 	_, err := s.database().Exec(s.context(), `CREATE TABLE zones AS SELECT 1 AS id;
 		CREATE FUNCTION in_zone(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n / count(*) FROM public.zones; END';
-		CREATE TABLE parcels (n int, m int GENERATED ALWAYS AS (in_zone(n)) STORED); INSERT INTO parcels VALUES (1)`)
+		CREATE TABLE parcels (n int, m int GENERATED ALWAYS AS (in_zone(n)) STORED); INSERT INTO parcels SELECT generate_series(1, 50000)`)
 	require.NoError(t, err)
-	_, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
-	known.Bug(t, "own-srid-fails-backups", func(t known.T) { assert.NoError(t, err) })
+	require.Equal(t, 50000, countAfterRestore(t, s, "parcels WHERE m = n"))
+}
+
+func TestATableWhoseDefinitionNeedsAnSRIDIsBackedUp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	_, err := s.database().Exec(s.context(), `CREATE SCHEMA gis; CREATE TABLE gis.spatial_ref_sys AS SELECT 990001 AS srid;
+		CREATE FUNCTION gis.srid() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+			IF NOT EXISTS (TABLE gis.spatial_ref_sys) THEN RAISE internal_error USING message = 'Cannot find SRID (990001) in spatial_ref_sys'; END IF;
+			RETURN 990001; END $$;
+		CREATE TABLE gis.before AS SELECT generate_series(1, 50000) n;
+		CREATE TABLE places (n int, m int GENERATED ALWAYS AS (gis.srid()) STORED); INSERT INTO places VALUES (1)`)
+	require.NoError(t, err)
+	require.Equal(t, 50000, countAfterRestore(t, s, "gis.before, gis.spatial_ref_sys, places WHERE m = srid"))
+}
+
+func countAfterRestore(t *testing.T, s *testStack, rows string) (count int) {
+	var dump bytes.Buffer
+	_, err := s.DumpDatabase(s.context(), &dump, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, io.Discard)))
+	require.NoError(t, s.database().QueryRow(s.context(), "SELECT count(*) FROM "+rows).Scan(&count))
+	return count
 }
 
 func TestASkippedExtensionsTableBarsARestoreOnlyIfItHasRows(t *testing.T) {

@@ -208,6 +208,7 @@ func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufi
 	if err != nil {
 		return err
 	}
+	loader.UseSpools(in.spools())
 	for _, setting := range settings {
 		loader.Keep(setting)
 	}

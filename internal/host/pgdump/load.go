@@ -33,6 +33,7 @@ type Loader struct {
 	heldBytes      int
 	skipped        map[string]int // by kind of foreign statement
 	source, filled string         // the dump's names for its current database, and for the one that had content
+	order
 }
 
 // NewLoader logs in on conn, which stays the caller's to close. Notes is told what Load skips.
@@ -61,15 +62,31 @@ func (l *Loader) ServerMajor() string {
 // Load runs a dump in the plain format. After an error the database holds a part of it.
 func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
 	script := &scanner{text: asWritten(dump)}
+	defer l.dropPostponed()
 	for {
 		script.backslashes = l.conn.ParameterStatus("standard_conforming_strings") == "off"
 		statement, err := script.next()
-		if errors.Is(err, io.EOF) {
-			return l.finish(ctx)
-		} else if err != nil {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := l.run(ctx, statement, script); err != nil {
+		if len(l.postponed) > 0 && !copyIn.MatchString(statement) {
+			if err := l.copyPostponed(ctx); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return l.finish(ctx)
+		}
+		if err = l.run(ctx, statement, script); l.lacksSRID(err, statement) {
+			skipped := l.newSpool()
+			defer skipped.Close() // a load comes here once
+			if failure := l.copySRIDsEarly(ctx, script, skipped); failure != nil {
+				err = errors.Join(err, failure)
+			} else {
+				err = l.run(ctx, statement, script)
+			}
+		}
+		if err != nil {
 			return fmt.Errorf("line %d, %s: %w", script.line, excerpt(statement), err)
 		}
 	}
@@ -135,7 +152,7 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 		l.filled = l.source
 	}
 	if addsRows.MatchString(statement) {
-		if err := l.liftChecks(ctx); err != nil {
+		if err := cmp.Or(l.findDependentTables(ctx), l.liftChecks(ctx)); err != nil {
 			return err
 		}
 	}
@@ -153,12 +170,7 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	} else if !copyIn.MatchString(statement) {
 		return l.try(ctx, statement, optional)
 	}
-	if rows := script.rows(); rows.areNone() { // the table may be a skipped extension's
-		_, err = io.Copy(io.Discard, rows)
-	} else {
-		_, err = l.conn.CopyFrom(ctx, rows, statement)
-	}
-	return explain(err)
+	return explain(l.copyRows(ctx, statement, script.rows()))
 }
 
 // hold counts SQL that the node keeps in memory until the end.

@@ -25,7 +25,8 @@ var foreign = []struct {
 }
 
 var (
-	copyIn = statementLike(`COPY\s.*\sFROM\s+stdin\b[^"']*$`)
+	copyIn   = statementLike(`COPY\s.*\sFROM\s+stdin\b[^"']*$`)
+	copiesTo = statementLike(`COPY\s+(` + qualified + `)`)
 	// A setting of the dumped database, or of a role in it, becomes the app's.
 	databaseSetting = statementLike(`ALTER\s+(?:ROLE\s+(` + name + `)\s+IN\s+)?DATABASE\s+` + name + `\s+(SET\s+(` + qualified + `).*)`)
 	connect         = statementLike(`\\c(?:onnect)?\s+(.*)`)
