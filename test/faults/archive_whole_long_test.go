@@ -4,7 +4,6 @@ package faults
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,27 +31,6 @@ func TestWholeUploadsFromAShortDiskAreOneHistory(t *testing.T) {
 	listing, err := c.API(n).ListArchive(c.Context(), client.ArchiveSource{App: "shop"})
 	require.NoError(t, err)
 	require.Len(t, listing.Held, 1, "another history is never deleted")
-}
-
-func TestADatabaseOnAnAllButFullDiskIsArchived(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, loneArchivingNode(t))
-	n := c.Nodes[0]
-	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=900m", "tmpfs")
-	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
-	c.SQL("shop", "create table t as select generate_series(1, 10000) n")
-	before := runAndArchive(t, c, "true")
-	leaveFree(t, n.Dir, 62<<20)
-	time.Sleep(12 * time.Second)
-	for range 3 {
-		c.SQL("shop", "update t set n = n + 1")
-		c.SQL("shop", "select sum(n) from t")
-		c.Sleep("shop")
-	}
-	for c.Status("shop").Archive.Point <= before+5 {
-		t.Log(c.Status("shop").Archive)
-		time.Sleep(20 * time.Second)
-	}
 }
 
 func TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived(t *testing.T) {

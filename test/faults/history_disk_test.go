@@ -92,6 +92,7 @@ func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 	leaveFree(t, n.Dir, 80<<20)
 	last := write("e")
 	require.Greater(t, last, after)
+	leaveFree(t, n.Dir, 56<<20)
 	for _, word := range []string{"one", "two", "six"} { // the point of a sleep refuses no overwrite
 		runAndArchive(t, c, "sh", "-c", "yes "+word+" | dd of=/data/e bs=64K count=1 iflag=fullblock conv=notrunc,fsync")
 	}

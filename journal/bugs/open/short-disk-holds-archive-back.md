@@ -1,4 +1,4 @@
-# While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived.
+# While a replica's disk is down to its last 96 to 288 MiB, an app's writes are archived only once it sleeps, and a large app's hours later.
 
 Status: partly fixed. Rank A.
 
@@ -10,13 +10,15 @@ Status: partly fixed. Rank A.
 
 **Fixed.** With an archive, a short disk still takes routine points. Only the newest and those that uploads build on stay, in at most 64 MiB, and in half of what may be overwritten. An upload ends if the disk fills under it.
 
-**Left.** In the last 64 to 256 MiB, by the app's size, a shared block cannot be overwritten, so a point would make a database fail that otherwise runs. Points stop 32 MiB before that.
-A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
+**Fixed: below the floor, for an app that sleeps.** In the last 64 to 256 MiB, by the app's size, a shared block cannot be overwritten, so a point would make a database fail that otherwise runs. Points stop 32 MiB before that.
+But a sleeping app overwrites nothing. So a sleep still makes a point, down to 32 MiB, and the next mount drops it first. With 62 MiB free, a database took updates through three wakes, and was archived again about six minutes later.
 
-**Tried, and taken back.** Below that floor a point was made at each sleep, and dropped before the next mount. The write was archived. But each wake then caused a whole upload, whose descent nothing proves: five empty commands left five more copies as "another history", which is never deleted. That needs a record of descent that outlasts the points.
-[There is one now](../fixed/own-past-as-another-history.md), but the attempt was not repeated: each wake would still upload the whole app.
-Above the floor that record has cured the same pile-up. Without it, three overwrites of 70 MiB on a short disk left three other histories, and with it none.
+The first such attempt was taken back: five empty commands left five more copies as "another history", which is never deleted. [A record of descent](../fixed/own-past-as-another-history.md) has cured that.
+
+**Left.** An app that stays awake there gets no point. A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
+And with its base gone, each upload is whole. So the next point waits 8 s for each MiB of the app, or 6 hours at most, from when the last was dropped.
 
 **Cost.** An app that overwrites more than that room in a minute is uploaded whole each time, and each copy stays for a day. One that overwrites the disk's whole spare room within the 2 s between two looks gets `ENOSPC` until the next.
+Below the floor a wake takes one more commit, and an app adds up to 11 GiB a day to the archive, or four copies if that is more.
 
-**Tests.** `TestWhatAShortDiskStillTakesIsArchived` in `test/faults`, whose assertion at 80 MiB is expected to fail, `TestWholeUploadsFromAShortDiskAreOneHistory` there, with the tag `long`, and `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
+**Tests** in `test/faults`: `TestWhatAShortDiskStillTakesIsArchived` and, with the tag `long`, `TestWholeUploadsFromAShortDiskAreOneHistory` and `TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived`, which is expected to fail. Also `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
