@@ -180,7 +180,7 @@ A closed one needed no fix, or has none and is a stated limit.
 |---|---|---|---|
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks. | partly fixed |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away. | partly fixed |
-| [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are not archived. | partly fixed |
+| [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
 | [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed whose whole machine is installed again while it is cut off founds a second cluster, whose apps later become forks. | partly fixed |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | B10 | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
@@ -224,7 +224,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
-| [own-srid-fails-backups](bugs/open/own-srid-fails-backups.md) | C | A PostGIS database gets no backup if a `geography` or generated column uses an SRID of its own. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | partly fixed |
@@ -528,6 +527,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tunnel-drops-unread-input](bugs/fixed/tunnel-drops-unread-input.md) | B | A client that writes much into a tunnel and closes without reading loses a part of its input, as it does with no tunnel. | closed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
+| [undo-takes-cache-back](bugs/fixed/undo-takes-cache-back.md) | B | After an undone rewind, a durable cache served older values than clients had seen. | fixed |
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
@@ -657,6 +657,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
+| [dump-deadlocks-with-app](bugs/fixed/dump-deadlocks-with-app.md) | C | A backup failed with "deadlock detected" beside a loop that truncates several tables. | fixed |
 | [durable-boot-freezes-node](bugs/fixed/durable-boot-freezes-node.md) | C | The boot of a durable Redis could freeze its whole node until it was killed. | fixed |
 | [earlier-node-refuses-unclearly](bugs/fixed/earlier-node-refuses-unclearly.md) | C | What an earlier node could not do was refused without a word about upgrading. | fixed |
 | [earlier-redis-cannot-replay](bugs/fixed/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | fixed |
@@ -707,6 +708,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-past-as-another-history](bugs/fixed/own-past-as-another-history.md) | C | The archive took an app's own past for another history, and kept it for good. | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
+| [own-srid-fails-backups](bugs/fixed/own-srid-fails-backups.md) | C | A PostGIS database got no backup if a `geography` or generated column used an SRID of its own. | fixed |
 | [package-json-refused](bugs/fixed/package-json-refused.md) | C | A `package.json` that npm takes was refused with an error about a Go struct. | fixed |
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
