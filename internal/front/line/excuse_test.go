@@ -16,7 +16,7 @@ func TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp(t *testing.T) {
 		defer time.Sleep(time.Minute) // until the limit is forgotten
 		var l line.Line
 		for queue := work; queue < 3*patience; queue += work - gap {
-			ticket, err := l.Join()
+			ticket, err := l.Join(line.Route{})
 			require.NoError(t, err)
 			if ticket.IsHeld() {
 				ticket.Leave()

@@ -45,6 +45,8 @@ type limit struct {
 	wasFull            bool // the app has shown a queue near its best rate
 	lastSize, lastRate float64
 	lastTook           time.Duration
+
+	lane lane
 }
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
@@ -180,10 +182,14 @@ func (m *limit) isSilent(now time.Time, inside int, abandoned bool) bool {
 
 // wantsProbe lets a request through now and then while none is answered: the app may have dropped the abandoned ones.
 func (m *limit) wantsProbe(now time.Time) bool {
-	gap := max(overtakeTime.Seconds(), trialAnswers/m.perSecond)
-	if now.Sub(m.heardAt).Seconds() < gap || now.Sub(m.probedAt).Seconds() < gap {
+	if gap := m.probeGap(); now.Sub(m.heardAt) < gap || now.Sub(m.probedAt) < gap {
 		return false
 	}
 	m.probedAt = now
 	return true
+}
+
+// probeGap keeps requests that go past the limit to a small part of the app's work.
+func (m *limit) probeGap() time.Duration {
+	return max(overtakeTime, time.Duration(trialAnswers/m.perSecond*float64(time.Second)))
 }

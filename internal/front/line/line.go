@@ -3,6 +3,7 @@
 // Many open requests prove nothing: they may be long polls, or the app may be slow and take any number at once.
 // So a line limits nothing until it has seen a queue grow (onset.go). It then lets in as many as the app
 // can answer soon (limit.go), and holds the others. They are refused only if more keep coming than are answered.
+// Routes that pass the queue by are let past the limit (lane.go).
 package line
 
 import (
@@ -48,20 +49,27 @@ type Line struct {
 // Ticket is one request's place. Its methods do nothing on nil.
 type Ticket struct {
 	line    *Line
+	route   Route
 	place   *list.Element
 	since   time.Time  // it was let in, or held
 	ahead   int        // how many were inside then
 	verdict chan error // nil unless it was held
 
-	ended, overtaken, pastLimit bool
-	excused                     bool // its time is no sign of a queue
+	wasLetIn, ended, overtaken, pastLimit bool
+	excused                               bool // its time is no sign of a queue
+
+	lane              *lane // nil unless that has admitted it
+	isTry, isAnswered bool
 }
 
 // Join returns a ticket at once. Call Wait if it IsHeld.
-func (l *Line) Join() (*Ticket, error) {
-	t, now := &Ticket{line: l}, l.now()
+func (l *Line) Join(route Route) (*Ticket, error) {
+	t, now := &Ticket{line: l, route: route}, l.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if !l.hasRoom() && l.limit.lane.admits(t, now, l.limit.probeGap()) {
+		return t, nil
+	}
 	l.arrivals[0]++
 	switch {
 	case l.hasRoom():
@@ -105,6 +113,9 @@ func (t *Ticket) HeldUp(waited time.Duration) {
 
 // Answered says that the app's response has begun.
 func (t *Ticket) Answered() {
+	if t != nil {
+		t.isAnswered = true
+	}
 	t.end(func(l *Line, now time.Time) {
 		took := now.Sub(t.since)
 		l.inside.Remove(t.place)
@@ -209,15 +220,20 @@ func (t *Ticket) end(note func(*Line, time.Time)) {
 	l, now := t.line, t.line.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	t.ended = true
-	note(l, now)
+	if t.ended = true; t.lane != nil {
+		t.lane.left(t, now)
+		return
+	}
+	if note(l, now); l.limit != nil && t.wasLetIn {
+		l.limit.lane.notesSlow(t, now)
+	}
 	l.fill(now)
 }
 
 func (l *Line) hasRoom() bool { return l.limit == nil || l.inside.Len() < l.limit.requests() }
 
 func (l *Line) letIn(t *Ticket, now time.Time) {
-	t.since, t.ahead = now, l.inside.Len()
+	t.since, t.ahead, t.wasLetIn = now, l.inside.Len(), true
 	t.place = l.inside.PushBack(t)
 }
 

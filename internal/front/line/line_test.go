@@ -197,7 +197,7 @@ func TestAQueueWhoseOnsetWasMissedIsFoundWhenItsClientsLeave(t *testing.T) {
 					if wasHeld {
 						return
 					}
-					ticket, err := w.line.Join()
+					ticket, err := w.line.Join(line.Route{})
 					require.NoError(t, err)
 					switch wasHeld = ticket.IsHeld(); {
 					case wasHeld:

@@ -80,8 +80,10 @@ type request struct {
 	waits, ended bool
 }
 
-func (w *world) send(serve route, done func(error)) {
-	ticket, err := w.line.Join()
+func (w *world) send(serve route, done func(error)) { w.sendTo(line.Route{}, serve, done) }
+
+func (w *world) sendTo(to line.Route, serve route, done func(error)) {
+	ticket, err := w.line.Join(to)
 	if err != nil {
 		done(err)
 		return

@@ -19,7 +19,7 @@ func (l *lobby) awaitTurn(hold context.Context, x *exchange) (*line.Ticket, erro
 		}
 		way.CompareAndSwap(nil, new(line.Line))
 	}
-	ticket, err := way.Load().Join()
+	ticket, err := way.Load().Join(line.Route{Method: x.r.Method, Path: x.r.URL.Path})
 	if ticket.IsHeld() {
 		l.leave(x) // or a burst would be refused that the app can take
 		err = ticket.Wait(hold)

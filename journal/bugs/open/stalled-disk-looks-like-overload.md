@@ -1,4 +1,4 @@
-# When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too.
+# When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too if they take over 50 ms.
 
 Status: partly fixed. Rank C.
 
@@ -16,7 +16,13 @@ The same went for the pages of an app that had just woken: [on the fleet](../../
 on a disk that stalled 0.2 s in every 0.5 s. No limit was set: it answered 0 requests in 10 s instead of 197, and a lone one afterwards took 57 s. A higher share than a quarter would not help, since commits to far replicas can fill all the time.
 A wait for pages ends with the image; one for commits need never end.
 
+**Fixed for quick routes.** A method and path that is answered within 50 ms is not in the queue, so up to eight such requests go past the limit. An unknown route is tried, but after a slow one no other is for a second or eight answers.
+In the script below, with reads that take no time, none of 50 was refused. In the model, 58% of such requests were refused and now none, and the overloaded route kept the same rate.
+A quick route that turns slow adds up to eight requests to the queue, once.
+
+**Left.** Slower routes, and quick ones that are new while slow ones keep taking the tries. A wider rule would take a short queue's answers for quick.
+
 **Not checked.** No storm was run again, so the wait for pages has only the proxy's test. Reads of files are not counted.
 
-**Tests.** `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`, which is expected to fail. It freezes the replicas' file system for one second after another, beside ten writes a second. In two runs 49 and 50 of 50 requests that need no disk were refused.
+**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`, which is expected to fail. It freezes the replicas' file system for one second after another, beside ten writes a second. With reads of 100 ms, 47 of 50 requests that need no disk were refused.
 The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.
