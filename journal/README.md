@@ -233,7 +233,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, or if a generated column or an ambiguous name needs a search path that only its sessions set. | partly fixed |
 | [some-programs-get-no-image](bugs/open/some-programs-get-no-image.md) | C | A program that stays in a large blocking write, or that like Deno keeps SQLite open in `/tmp`, loses its memory at each sleep. | open |
 | [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. | partly fixed |
-| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too. | partly fixed |
+| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too if they take over 50 ms. | partly fixed |
 | [starved-node-sleeps-late](bugs/open/starved-node-sleeps-late.md) | C | On a node that is starved of processor time, an order to sleep can fail, and an idle app sleeps late. | open |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
