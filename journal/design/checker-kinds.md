@@ -22,3 +22,6 @@ They are now dropped. The older tests keep their fault with `--keep-marks`, and 
 
 **Two new excuses.** A deploy that was cut short may have stopped the old version, so `memory-kept` allows a boot beside it.
 Where two faults overlap, a node that has rebooted waits for the other, so `takeover` counts from the later end. Neither applies to a test in CI.
+
+**`mend` went uncaught at first,** in over 60 kills. We blamed the machine's load, and then the kill's timing: larger transactions, and a kill that is aimed by what a follower has read, changed nothing.
+The aim never triggered, which gave it away. The padding was zeros, which take no room in a volume's log, so each transaction was one record and could not tear. With random padding it was caught in 3 runs of 3, within 30 s.

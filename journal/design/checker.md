@@ -314,7 +314,7 @@ answers on outbound connections. All of these form one history, so a stale answe
 | `power-loss`, `power-loss-all` | The file system is shut down with neither its page cache nor its journal flushed, and peers hear nothing more. Writes that had reached the device stay, flushed or not. The node also loses its marks in `/dev/shm`, as it does in `reboot`, unless given `--keep-marks`. |
 | `full-disk` | All free space of a disk is taken, and within 0.1 s any that the node frees |
 | `short-disk` | The same, but for 240 MiB |
-| `kill-in-transaction` | A home is killed while its cache takes transactions of 2 MiB, and the next home after three small ones |
+| `kill-in-transaction` | A home is killed once a follower has a third of a transaction of 12 MiB, and the next home after three small ones |
 | `slow-disk`, `slow-drain` | A disk is capped at 10 MiB/s and one of `--iops` (10 or 200). A synced write takes about 8 operations. `slow-drain` also drains that node, or one time in four another. |
 | `bad-sectors` | A node is killed, and starts with 32 sectors of its logs, volumes and images overwritten. It is drained afterwards. |
 | `drain-kill`, `drain-restart` | One node is drained, and soon afterwards another is killed; or meanwhile another gets SIGTERM |

@@ -1,20 +1,22 @@
 package local
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/wait"
 )
 
-// killInTransaction kills a stack's home while its cache takes large transactions, and its next home after a few small ones.
+// killInTransaction kills a stack's home once a follower has part of a large transaction, and its next home after a few small ones.
 // What the first kill tears shows only at the second boot.
 func (s *strike) killInTransaction() error {
-	const writers, largeBytes, smallOnes = 3, 2 << 20, 3
+	const smallOnes = 3
+	const largeBytes = 12 << 20 // a volume commits each MiB by itself
 	stack := chaos.Pick(s.random, s.load.Busy())
 	settle := func() {
 		for done := 0; done < smallOnes && wait.For(s.ctx, 100*time.Millisecond); {
@@ -28,17 +30,15 @@ func (s *strike) killInTransaction() error {
 	settle()
 	var writing sync.WaitGroup
 	defer writing.Wait()
-	ctx, stop := context.WithCancel(s.ctx)
-	defer stop()
-	for range writers {
-		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
-		writing.Go(func() {
-			for ctx.Err() == nil && s.load.Transact(random, stack, largeBytes) {
-			}
-		})
+	before, answered := s.others[0].bytesRead(), make(chan struct{})
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	writing.Go(func() {
+		defer close(answered)
+		s.load.Transact(random, stack, largeBytes)
+	})
+	for s.others[0].bytesRead() < before+largeBytes/3 && !wait.Closed(answered) {
+		time.Sleep(100 * time.Microsecond)
 	}
-	time.Sleep(chaos.Between(s.random, 50*time.Millisecond, 250*time.Millisecond))
-	stop()
 	if err := s.takeDown(history.Kill, func() error { return nil }, s.victim); err != nil {
 		return err
 	}
@@ -48,4 +48,14 @@ func (s *strike) killInTransaction() error {
 		settle()
 	}
 	return err
+}
+
+// bytesRead is zero for a node that has ended.
+func (n *node) bytesRead() uint64 {
+	process, err := procfs.NewProc(n.PID)
+	if err != nil {
+		return 0
+	}
+	counts, _ := process.IO()
+	return counts.RChar
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
@@ -80,9 +81,11 @@ func AskCache(ctx context.Context, cache *redis.Client, r Request) (Reply, error
 
 // AskTransaction does a Transact: it advances two counters, and between them stores the padding.
 func AskTransaction(ctx context.Context, cache *redis.Client, r Request) (Reply, error) {
+	padding := make([]byte, r.PadBytes)
+	_, _ = rand.Read(padding) // zeros take no room in the log, and so never tear
 	both := cache.TxPipeline()
 	first := both.Incr(ctx, "first")
-	both.Set(ctx, "padding", make([]byte, r.PadBytes), 0)
+	both.Set(ctx, "padding", padding, 0)
 	second := both.Incr(ctx, "second")
 	_, err := both.Exec(ctx)
 	return Reply{Count: first.Val(), Twin: second.Val()}, err
