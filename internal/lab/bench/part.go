@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/user/client"
@@ -147,6 +148,7 @@ func (p *Part) Churn(ctx context.Context) {
 
 // Kept is all that it takes to audit a stack.
 type Kept struct {
+	ID      app.ID         `json:"id"`
 	Name    string         `json:"name"`
 	Runtime string         `json:"runtime"`
 	Size    reference.Size `json:"size"`
@@ -162,7 +164,7 @@ func (p *Part) Stacks() (all []Kept) {
 	defer p.made.Unlock()
 	for _, s := range p.r.stacks {
 		s.mu.Lock()
-		all = append(all, Kept{s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked), s.unsure})
+		all = append(all, Kept{s.id, s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked), s.unsure})
 		s.mu.Unlock()
 	}
 	return all
@@ -170,7 +172,7 @@ func (p *Part) Stacks() (all []Kept) {
 
 func (k Kept) stack() *stack {
 	s := newStack(k.Name, spec{runtime: k.Runtime, size: k.Size}, k.Seed)
-	s.boot, s.acked, s.unsure = k.Boot, slices.Clone(k.Acked), k.Unsure
+	s.id, s.boot, s.acked, s.unsure = k.ID, k.Boot, slices.Clone(k.Acked), k.Unsure
 	return s
 }
 

@@ -25,3 +25,11 @@ func TestATimetableDoesNotTakeAStackThatIsHeldOpenForCold(t *testing.T) {
 		require.Less(t, time.Since(began), 2*hurriedTimeout)
 	})
 }
+
+func TestAnAdoptedStackKeepsItsID(t *testing.T) {
+	made := newStack("shop", spec{}, "seed")
+	made.id = "shop.0123"
+	first, second := &Part{r: &run{stacks: []*stack{made}}}, &Part{r: &run{}}
+	second.Adopt(first.Stacks())
+	require.Equal(t, made.id, second.r.stacks[0].id, "every open file passes for that of a stack with no ID")
+}
