@@ -26,6 +26,7 @@ func TestThePackagedBinaryWakesAnAppOutsideTheCheckout(t *testing.T) {
 	run(root, "dpkg-deb", "--extract", deb, "installed")
 	binary := filepath.Join(root, "installed/usr/bin/tidewell")
 	require.FileExists(t, filepath.Join(root, "installed/lib/systemd/system/tidewell.service"))
+	require.FileExists(t, filepath.Join(root, "installed/usr/share/doc/tidewell/CHANGELOG.md"), "it has the steps of an upgrade")
 	require.Contains(t, run(root, binary, "doctor"), "can run a node")
 
 	c := harness.Start(t, harness.Options{})
