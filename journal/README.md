@@ -710,6 +710,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
 | [own-srid-fails-backups](bugs/fixed/own-srid-fails-backups.md) | C | A PostGIS database got no backup if a `geography` or generated column used an SRID of its own. | fixed |
 | [package-json-refused](bugs/fixed/package-json-refused.md) | C | A `package.json` that npm takes was refused with an error about a Go struct. | fixed |
+| [package-lacks-changelog](bugs/fixed/package-lacks-changelog.md) | C | The Debian package lacked the changelog, which its manual says to read before an upgrade. | fixed |
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [paused-logs-are-cut](bugs/fixed/paused-logs-are-cut.md) | C | A long `logs` ended with an error if its reader, such as `less`, paused. | fixed |
