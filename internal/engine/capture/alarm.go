@@ -57,6 +57,7 @@ func (a alarm) run() {
 func (a alarm) ring() error {
 	t := &tracee{tid: a.tid}
 	s := &stopper{init: a.init, alarms: a.earlier + 1}
+	defer s.releaseStragglers()
 	defer s.release()
 	return onProcessorOf(a.tid, func(*unix.CPUSet) error {
 		t.rest = restOf(a.tid)

@@ -95,8 +95,9 @@ func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Us
 }
 
 // trace is the life of the tracing thread. Its end also lets go of threads that
-// never stopped or have died, which no request could detach.
+// have died, which no request could detach.
 func (f *Frozen) trace(ctx context.Context, s *stopper, stopped chan<- error) {
+	defer s.releaseStragglers()
 	defer close(f.released)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(pollSlack.Nanoseconds()), 0, 0, 0) // at worst its polls are late
 	if f.usage != nil {
@@ -105,7 +106,7 @@ func (f *Frozen) trace(ctx context.Context, s *stopper, stopped chan<- error) {
 	var err error
 	if f.processes, err = s.stopTree(ctx); err == nil {
 		s.bindToTracer()
-		defer s.release()
+		defer s.thaw()
 	} else {
 		s.release()
 	}

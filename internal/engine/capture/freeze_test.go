@@ -3,13 +3,18 @@ package capture_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
 )
 
@@ -44,6 +49,17 @@ func TestAnExecBesideStoppedThreadsDoesNotHangTheFreeze(t *testing.T) {
 			require.FailNow(t, "the freeze hangs")
 		}
 		time.Sleep(time.Duration(i%5) * time.Millisecond) // to meet each moment of its life
+	}
+}
+
+func TestAnExecDuringTheThawDoesNotKillItsProcess(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "execs_at_line")
+	for range 10 {
+		frozen := part.Freeze()
+		part.Send("")
+		frozen.Thaw()
+		require.Equal(t, "ready", part.Line())
 	}
 }
 
@@ -157,4 +173,46 @@ func TestAFreezeFailsNoCallWheneverItIsGivenUp(t *testing.T) {
 		cancel()
 	}
 	require.Equal(t, "0", part.Ask("returns"))
+}
+
+func TestAFreezeThatIsGivenUpFailsNoCallOfAThreadThatStayedBlocked(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import ctypes, os, socket, struct
+(near, far), (_, pipe) = socket.socketpair(), os.pipe()
+near.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 0, 1000))
+print("ready")
+print(pipe)
+input()
+ctypes.CDLL(None, use_errno=True).splice(near.fileno(), None, pipe, None, 1, 0)
+print(os.strerror(ctypes.get_errno()))
+print(input())`)
+	pipe, err := unix.Open(proc.Path(part.Init.PID(), fmt.Sprint("root/proc/", part.Init.MainPID(), "/fd/", part.Line())), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(pipe)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	holder := make(chan int)
+	go func() { // it has the pipe's lock, for which no signal ends the wait
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		holder <- unix.Gettid()
+		_, _ = unix.Splice(pair[0], nil, pipe, nil, 1, 0)
+	}()
+	tid := <-holder
+	require.Eventually(t, func() bool {
+		call, _ := proc.Read(tid, "syscall")
+		return strings.HasPrefix(call, fmt.Sprint(unix.SYS_SPLICE, " "))
+	}, patience, tick)
+	part.Send("")
+	awaitMainCall(t, part, unix.SYS_SPLICE)
+	if frozen, err := capture.Freeze(t.Context(), part.Init, nil); err == nil {
+		frozen.Thaw()
+	}
+	require.NoError(t, unix.Shutdown(pair[1], unix.SHUT_WR))
+	require.Equal(t, "Resource temporarily unavailable", part.Line())
+	part.Freeze().Thaw()
+	require.Equal(t, "alive", part.Ask("alive"))
 }

@@ -17,9 +17,10 @@ const peerPatience = 5 * time.Millisecond
 
 // interruptOutsideTransfer seizes a thread and asks it to stop, at a moment when that cuts nothing short.
 // After ErrInTransfer the thread may be seized, until the tracing thread ends.
-func (s *stopper) interruptOutsideTransfer(ctx context.Context, tid int) error {
+func (s *stopper) interruptOutsideTransfer(ctx context.Context, tid int) (failure error) {
 	l := &s.look
 	l.tid, l.seized = tid, false
+	defer func() { l.leftOneSeized = l.leftOneSeized || l.seized && failure != nil }()
 	for pause := newBackoff(ctx, s.init); ; {
 		err := onProcessorOf(tid, l.interrupt)
 		if !errors.Is(err, ErrInTransfer) || pause.slept > l.patience() {
@@ -59,12 +60,13 @@ func onProcessorOf(tid int, do func(here *unix.CPUSet) error) error {
 
 // look is at a thread that is yet to be interrupted.
 type look struct {
-	tid         int
-	seized      bool
-	processors  unix.CPUSet // the thread's own
-	call, stack sight       // stack only if it is runnable
-	rest        rest        // only in a call that hides its time left
-	slips       []slip      // of all threads so far
+	tid           int
+	seized        bool
+	processors    unix.CPUSet // the thread's own
+	call, stack   sight       // stack only if it is runnable
+	rest          rest        // only in a call that hides its time left
+	slips         []slip      // of all threads so far
+	leftOneSeized bool        // likewise: without asking it to stop
 }
 
 // patience is longer with a thread that needs only a processor, and no peer.

@@ -23,12 +23,6 @@ var errTreeChanged = errors.New("the tree changed")
 // before that is taken as its lasting state, and not as an exit in progress.
 const leaderlessPatience = 500 * time.Millisecond
 
-// stragglerPatience is how long an abandoned freeze waits for a thread that is blocked on its way to a stop.
-const stragglerPatience = 150 * time.Millisecond
-
-// starvedPatience is that for one that needs only a processor.
-const starvedPatience = 5 * time.Second
-
 // tracedProcess is a stopped process or a zombie. Its ids are the node's.
 type tracedProcess struct {
 	parentThread *tracee
@@ -62,7 +56,8 @@ type stopper struct {
 	leaderlessSince time.Time
 	waits           timedWaits // may be nil
 	look            look
-	alarms          int // that have rung for the one call that it stops; 0 in a freeze
+	alarms          int       // that have rung for the one call that it stops; 0 in a freeze
+	held            []*tracee // that are yet to be let go
 	beganTicks      uint64
 	first           []int // the threads that earlier tries found in a transfer, and their processes; the latest first
 }
@@ -253,54 +248,12 @@ func checkStopped(processes []*tracedProcess) error {
 
 // bindToTracer has the kernel kill the stopped tree if the tracing thread ends,
 // so that a tree whose image may have been sealed never runs by accident.
-func (s *stopper) bindToTracer() {
+func (s *stopper) bindToTracer() { s.setOptions(unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_EXITKILL) }
+
+func (s *stopper) setOptions(options int) {
 	for _, p := range s.byPID {
 		for _, t := range p.threads {
-			_ = unix.PtraceSetOptions(t.tid, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL) // fails only if it is dead
+			_ = unix.PtraceSetOptions(t.tid, options) // fails only if it is dead
 		}
 	}
-}
-
-// release lets every thread run on, unless the tree is being killed. One that was interrupted and has
-// not stopped yet is waited for, after the others have gone: left alone, its system call would fail.
-func (s *stopper) release() {
-	var held []*tracee
-	for _, p := range s.byPID {
-		held = append(held, p.threads...)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), starvedPatience)
-	defer cancel()
-	began := time.Now()
-	for pause := newBackoff(ctx, s.init); !wait.Closed(s.init.Dying()); {
-		if held = slices.DeleteFunc(held, s.letGo); len(held) == 0 || pause.wait() != nil {
-			return
-		}
-		if time.Since(began) > stragglerPatience && !slices.ContainsFunc(held, (*tracee).isAboutToStop) {
-			return
-		}
-	}
-}
-
-// isAboutToStop reports whether an interrupted thread is runnable, or has stopped since the last poll.
-func (t *tracee) isAboutToStop() bool {
-	status, err := proc.Status(t.tid)
-	return err == nil && (strings.HasPrefix(status.Text("State"), "R") || strings.HasPrefix(status.Text("State"), "t"))
-}
-
-// letGo reports whether the thread is detached or dead. A request fails only for a dead thread.
-func (s *stopper) letGo(t *tracee) bool {
-	if t.letRun || !t.stopped && s.pollStop(t) != nil {
-		return true
-	}
-	if t.inWait {
-		t.regs = s.waits[t.tid]
-	} else if needsAlarm(t.mark.call()) {
-		t.endWhenDue(s.init, time.Since(t.waitBegan), s.alarms)
-	} else if t.mark != 0 {
-		t.regs.Orig_rax = newMark(&t.regs, time.Since(t.waitBegan)).number()
-	}
-	if t.stopped && unix.PtraceSetRegs(t.tid, &t.regs) == nil {
-		_ = unix.PtraceDetach(t.tid)
-	}
-	return t.stopped
 }

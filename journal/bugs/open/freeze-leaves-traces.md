@@ -1,6 +1,6 @@
 # A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call.
 
-Status: open. Rank B.
+Status: partly fixed. Rank B.
 
 **Found by** [a tester of the engine](../../runs/breaking-engine.md) and the developers, all models.
 
@@ -8,8 +8,12 @@ Status: open. Rank B.
 |---|---|
 | A choice of processors is lost, once in 6,500 freezes of a thread that does nothing else | The node [pins a thread to look at it](../../design/stopping-outside-transfers.md), and Linux cannot exchange a mask in one step |
 | A write is cut on a node without real-time threads | The thread can run between the look and the stop |
-| A freeze that is given up leaves `EINTR` in a thread that was blocked for over 150 ms | It never stopped, so its call could not be put right |
+| A freeze that is given up leaves `EINTR` in a thread that was blocked for over 150 ms, if another thread has just then slipped from its hold or died | Only the end of the tracing thread frees that other one |
 
-**Attempts.** That design has the trials: without the pinning, 82 of 16,494 stops cut a write, which is worse. Nothing more was attempted.
+**Fix, for the third.** It used to take no other thread. The tracing thread now stays with a blocked thread after the freeze's caller has gone, and puts its call right. That costs a poll every 20 ms meanwhile.
+The first version stayed with any thread that had not stopped. But a thread in an `exec` can lose its request to stop, and every later freeze then failed.
+
+**Attempts.** That design has the trials: without the pinning, 82 of 16,494 stops cut a write, which is worse. The first cannot be mended afterwards, since the node's mask has replaced the thread's choice without a trace.
 
 **Test.** `TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors` has an assertion for the first, which is expected to fail now and then. The others have none.
+`TestAFreezeThatIsGivenUpFailsNoCallOfAThreadThatStayedBlocked` shows the fix.

@@ -218,6 +218,12 @@ static void execs(void) {
     MUST(execl("/proc/self/exe", "calls", "execs", NULL));
 }
 
+static void execs_at_line(void) {
+    for (int i = 0; i < 300; i++) start(idle);
+    ready(), next_line();
+    MUST(execl("/proc/self/exe", "calls", "execs_at_line", NULL));
+}
+
 /* Threads read the clock without pause. */
 
 static _Atomic long steps_back;
@@ -326,6 +332,6 @@ int main(int argc, char **argv) {
 #define MODE(name) if (strcmp(argv[1], #name) == 0) name()
     kind = argv[argc - 1];
     setlinebuf(stdout);
-    MODE(interrupted); MODE(transfer); MODE(restless); MODE(execs); MODE(clock_readers); MODE(one_shots); MODE(periodic);
+    MODE(interrupted); MODE(transfer); MODE(restless); MODE(execs); MODE(execs_at_line); MODE(clock_readers); MODE(one_shots); MODE(periodic);
     MODE(stopped_timers); MODE(inheriting_mutex); MODE(connecting); MODE(packets); MODE(masked); MODE(cancelled);
 }
