@@ -188,7 +188,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | open |
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | partly fixed |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
-| [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
+| [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | partly fixed |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and a release that gives only 404 goes live if it has no health path. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
 | [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that. | partly fixed |
@@ -343,6 +343,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [stuck-shard-freezes-roster](bugs/fixed/stuck-shard-freezes-roster.md) | A | One shard without a quorum kept all revocations out of the archive. | fixed |
 | [sync-unseen-while-arming](bugs/fixed/sync-unseen-while-arming.md) | A | A `sync()` that a signal cut short went unseen, if another had come while the node's poll was being armed. | fixed |
+| [thaw-kills-exec](bugs/fixed/thaw-kills-exec.md) | A | A process with threads that called `exec` just as it was thawed was killed. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
 | [twin-deploy-claims-success](bugs/fixed/twin-deploy-claims-success.md) | A | An `env set` that was lost with its node reported success, because another got its version. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
