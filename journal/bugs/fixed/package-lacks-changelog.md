@@ -6,6 +6,6 @@ Status: fixed. Rank C.
 
 **Cause.** Only `docs` was copied.
 
-**Fix.** The package also has the changelog, and the README with its known issues. Links that lead out of `docs`, most of them to the journal, work only in the source.
+**Fix.** The package also has the changelog. Links that lead out of `docs`, most of them to the journal, work only in the source.
 
 **Test.** `TestThePackagedBinaryWakesAnAppOutsideTheCheckout` in `test/ops`.
