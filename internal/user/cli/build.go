@@ -48,6 +48,7 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 		}
 	}
 	given.RanAsItIs = server.Version > 0 && !server.OwnRoot && len(server.Path) == 0
+	given.WasBuilt = len(server.Path) > 0
 	given.Variables, given.Exclude = fmt.Sprint(change.SetEnv, change.FileEnv), p.config.Exclude
 	if found, err = detect.Folder(folder, given); err == nil && current.Version == 0 && len(found.Trial.Steps) > 0 {
 		given.PassedTrial, err = passesTrial(ctx, api, name, folder, found.Trial, change)

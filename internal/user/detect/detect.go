@@ -40,6 +40,8 @@ type Given struct {
 	Exclude []string
 	// RanAsItIs says that the app's current release is a folder that no plan has built, and PassedTrial that App.Trial has succeeded.
 	RanAsItIs, PassedTrial bool
+	// WasBuilt says that a plan has built it instead.
+	WasBuilt bool
 
 	isSecond bool // the plan is for workers or assets
 }
@@ -204,7 +206,7 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 	case given.Runtime != "":
 	case given.Build != "":
 		reason = "has its own build command"
-	case lacksList || isSelfContained:
+	case lacksList || isSelfContained && !given.WasBuilt:
 		reason = "needs no packages from outside"
 	case given.PassedTrial:
 		reason = "lists only what the node has already"
@@ -213,7 +215,9 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 	}
 	if reason == "" {
 		found := f.planFor(l, version, given)
-		if given.Runtime == "" && l.nodeHas != nil {
+		if given.Runtime == "" && isSelfContained {
+			found.Notices = append(found.Notices, "Building the folder, as the last deploy did: --runtime none would deploy it as it is.")
+		} else if given.Runtime == "" && l.nodeHas != nil {
 			found.Trial = f.trialFor(l, given)
 		}
 		return found, nil
@@ -303,4 +307,9 @@ func merged(tables ...map[string]string) map[string]string {
 		maps.Copy(all, table)
 	}
 	return all
+}
+
+// withoutCache begins a plan by emptying a cache whose tool would miss a change.
+func withoutCache(dir string, steps []plan.Step) []plan.Step {
+	return append([]plan.Step{{Title: "Start clean", Command: "rm -rf " + dir}}, steps...)
 }

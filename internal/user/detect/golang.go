@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"fmt"
 	"go/build"
 	"io/fs"
 	"path"
@@ -55,9 +56,19 @@ func planGo(f *folder, given Given) App {
 	} else if len(mains) == 1 && nameOf(server) != program && f.first(path.Clean(programOf(given.Web))) == "" && matches(`^(\./|bin/)*[\w.-]+$`, programOf(given.Web)) && program != "sh" && program != "bash" {
 		found.Notices = append(found.Notices, "The Procfile names "+program+", and Go calls the program bin/"+nameOf(server)+".")
 	}
-	command := "go install -trimpath"
+	command, started := "go install -trimpath", append([]string{given.Web, found.Web}, given.Workers...)
 	for _, dir := range targets {
-		command += " " + quoted("./"+strings.TrimPrefix(dir, "."))
+		name := nameOf(dir)
+		namesakes := slices.DeleteFunc(slices.Clone(mains), func(other string) bool { return nameOf(other) != name })
+		if len(namesakes) == 1 || given.Build != "" {
+			command += " " + quoted("./"+strings.TrimPrefix(dir, "."))
+			continue
+		}
+		clash := fmt.Errorf(`%s would each be bin/%s: rename one, or choose with runtime = "go" and build = "go install ./%s" in tidewell.toml`, strings.Join(namesakes, " and "), name, dir)
+		if len(namesakes) >= len(targets) || slices.ContainsFunc(started, func(line string) bool { return path.Base(programOf(line)) == name }) {
+			f.fail("go.mod", clash)
+		}
+		found.Notices = append(found.Notices, fmt.Sprintf("Not building %s, since %v.", dir, clash))
 	}
 	found.Plan = plan.Plan{
 		Path: []string{appDir + "/bin", ownDir + "/go/bin", "/usr/local/go/bin"},
@@ -66,6 +77,23 @@ func planGo(f *folder, given Given) App {
 		},
 		Steps: []plan.Step{{Title: buildTitle, Command: "mkdir -p $GOTMPDIR && " + command, Advice: "if go.sum is broken or out of date, run `go mod tidy` and commit it"}},
 	}
+	if f.usesCgo() { // Go looks only at the C files in a package's own folder
+		found.Plan.Steps = withoutCache(found.Plan.Env["GOCACHE"], found.Plan.Steps)
+	}
+	return found
+}
+
+var cgoImport = regexp.MustCompile(`(?m)^\s*(import[\s(]*)?"C"[\s);]*(/[/*].*)?$`)
+
+// usesCgo leaves out vendored modules that their versions identify.
+func (f *folder) usesCgo() (found bool) {
+	_ = fs.WalkDir(f.FS, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (name == ".git" || entry.Name() == "node_modules" || name == "vendor" && !strings.Contains(f.text("go.mod"), "=>")) {
+			return fs.SkipDir
+		}
+		found = found || path.Ext(name) == ".go" && cgoImport.MatchString(f.scan(name))
+		return nil
+	})
 	return found
 }
 

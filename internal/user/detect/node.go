@@ -164,6 +164,9 @@ func planNode(f *folder, given Given) App {
 			m.install = "yarn cache clean && " + m.install
 		}
 	}
+	if m.name == "pnpm" { // it would replay what an install script once made
+		found.Plan.Env["npm_config_side_effects_cache"], found.Plan.Env["pnpm_config_side_effects_cache"] = "false", "false"
+	}
 	found.Plan.Steps = nodeSteps(p, m)
 	if m.lock == "" && len(p.Dependencies) > 0 {
 		found.Notices = append(found.Notices, fmt.Sprintf("There is no lock file that %s reads, so it takes the newest versions that package.json allows.", m.name))

@@ -79,6 +79,7 @@ func planRails(found *App, has func(gems string) bool) {
 	found.Secret, found.SecretUnless = "SECRET_KEY_BASE", []string{"RAILS_MASTER_KEY"}
 	found.Exclude = append(found.Exclude, "/tmp/*", "/log/*")
 	found.Plan.Caches = []string{"tmp/cache"} // which so stays out of the release
+	found.Plan.Steps = withoutCache("tmp/cache", found.Plan.Steps)
 	found.Persist, found.Scratch = []string{"storage"}, []string{"tmp", "log"}
 	if has("sprockets-rails|propshaft|webpacker|shakapacker|vite_rails") {
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: "bundle exec rake assets:precompile"})

@@ -1,0 +1,13 @@
+# Of two Go programs with one folder name, chance picked the one that went live.
+
+Status: fixed. Rank B.
+
+**Found by** a tester, a model. `62b2aab3` has it too.
+
+**How it showed.** With `cmd/server` and `tools/mock/server`, three deploys of one folder gave the mock once.
+
+**Cause.** One `go install` wrote both to `bin/server`. With no Procfile, the first by name was taken.
+
+**Fix.** The deploy is refused if it would start that name, with the lines that choose. Other namesakes are not built, and are named.
+
+**Test.** `TestChancePicksNoneOfTwoGoProgramsOfOneName`.
