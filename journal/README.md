@@ -431,6 +431,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [broken-release-replaces-stopped-app](bugs/fixed/broken-release-replaces-stopped-app.md) | B | A release with a broken front page replaced a working one that was stopped. | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
 | [cancelled-deploy-mixes-files](bugs/fixed/cancelled-deploy-mixes-files.md) | B | A cancelled deploy left a mix of two releases' files. | fixed |
+| [cgo-keeps-old-code](bugs/fixed/cgo-keeps-old-code.md) | B | A Go redeploy kept the old C code of a cgo package's subfolder. | fixed |
 | [command-reverts-persisted-files](bugs/fixed/command-reverts-persisted-files.md) | B | A command during a deploy put the old release's files back. | fixed |
 | [comments-decide-detection](bugs/fixed/comments-decide-detection.md) | B | A comment made a Next.js server a static site, and kept Django from migrating. | fixed |
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
@@ -456,6 +457,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
+| [go-namesakes](bugs/fixed/go-namesakes.md) | B | Of two Go programs with one folder name, chance picked the one that went live. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [grants-dropped-unnamed](bugs/fixed/grants-dropped-unnamed.md) | B | A backup and its restore undid an app's `REVOKE`, and neither said so. | fixed |
 | [half-upgrade-ignores-point](bugs/fixed/half-upgrade-ignores-point.md) | B | During an upgrade, `restore-cluster --point` restored the newest point. | fixed |
@@ -471,6 +473,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
+| [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, a built app silently stopped being built. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
 | [namesake-stands-in](bugs/fixed/namesake-stands-in.md) | B | A restore gave back an earlier app of the same name, in place of a damaged one | fixed |
@@ -484,11 +487,13 @@ A closed one needed no fix, or has none and is a stated limit.
 | [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
+| [pnpm-replays-install-scripts](bugs/fixed/pnpm-replays-install-scripts.md) | B | A pnpm redeploy replayed the old output of its dependencies' install scripts. | fixed |
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [postgis-stock-rows-not-dumped](bugs/fixed/postgis-stock-rows-not-dumped.md) | B | A change to one of PostGIS's stock reference systems is in no backup. | closed |
 | [psql-goes-elsewhere](bugs/fixed/psql-goes-elsewhere.md) | B | With `PGHOSTADDR` set, `tidewell psql` went to that server. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
+| [rails-keeps-old-assets](bugs/fixed/rails-keeps-old-assets.md) | B | A Rails redeploy served assets with the old variables and texts. | fixed |
 | [recover-revives-destroyed-app](bugs/fixed/recover-revives-destroyed-app.md) | B | `recover` brought back a destroyed app. | fixed |
 | [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
 | [redirected-call-counts](bugs/fixed/redirected-call-counts.md) | B | A scheduled call that was sent away to a page that is no login counted as done. | fixed |
