@@ -140,8 +140,17 @@ func (b *program) addCalls(calls []fdstate.Call) (paths []string) {
 		if call.Want != fdstate.AnyResult {
 			step.Expect(call.Want)
 		}
+		if call.Allow != 0 {
+			step.Allow(call.Allow)
+		}
 		if call.Path != "" {
 			paths = append(paths, call.Path)
+		}
+		if len(call.UnlessOne) > 0 {
+			next := b.NewLabel()
+			b.JumpIf(1, next)
+			paths = append(paths, b.addCalls(call.UnlessOne)...)
+			b.Mark(next)
 		}
 	}
 	return paths

@@ -55,7 +55,7 @@ func TestAnExecBesideStoppedThreadsDoesNotHangTheFreeze(t *testing.T) {
 func TestAnExecDuringTheThawDoesNotKillItsProcess(t *testing.T) {
 	t.Parallel()
 	part := bootReady(t, compile(t, "calls"), "execs_at_line")
-	for range 10 {
+	for range 40 {
 		frozen := part.Freeze()
 		part.Send("")
 		frozen.Thaw()

@@ -62,6 +62,39 @@ func (p *Plan) placeWatches() {
 	}
 }
 
+// isSpent reports whether a one-shot watch has fired. Nothing else clears the events that epoll_ctl always adds.
+func (w epollWatch) isSpent() bool {
+	return w.Events&(unix.EPOLLONESHOT|unix.EPOLLERR) == unix.EPOLLONESHOT
+}
+
+// addEpollWatches adds one process's. It has the spent ones fire first, unless that could take another watch's event.
+func (p *Plan) addEpollWatches(s *script, watches []placedWatch, numbers map[int]int) {
+	own := map[int]int{}
+	for _, w := range watches {
+		own[w.epoll]++
+	}
+	for _, w := range watches {
+		if w.isSpent() && own[w.epoll] == len(p.state.Descriptions[w.epoll].Watches) {
+			s.spendEpollWatch(numbers[w.epoll], w.epollWatch)
+		}
+	}
+	for _, w := range watches {
+		if s.addEpollWatch(numbers[w.epoll], w.epollWatch); w.isSpent() {
+			(*s)[len(*s)-1].Allow = unix.EEXIST
+		}
+	}
+}
+
+// spendEpollWatch adds a watch that has fired, or none if its descriptor can be neither read nor written.
+func (s *script) spendEpollWatch(epollFD int, w epollWatch) {
+	w.Events |= unix.EPOLLIN | unix.EPOLLOUT
+	s.addEpollWatch(epollFD, w)
+	var undo script
+	undo.call("remove epoll watch", unix.SYS_EPOLL_CTL, epollFD, unix.EPOLL_CTL_DEL, w.Number, 0)
+	s.call("have epoll watch fire", unix.SYS_EPOLL_WAIT, epollFD, cStruct(unix.EpollEvent{}), 1, 0)
+	(*s)[len(*s)-1].UnlessOne = undo
+}
+
 func (s *script) addEpollWatch(epollFD int, w epollWatch) {
 	event := unix.EpollEvent{Events: w.Events, Fd: int32(w.Data), Pad: int32(w.Data >> 32)}
 	s.call("add epoll watch", unix.SYS_EPOLL_CTL, epollFD, unix.EPOLL_CTL_ADD, w.Number, cStruct(event))

@@ -206,9 +206,7 @@ func (p *Plan) Process(nspid int) []Call {
 	fds := p.state.Tables[index].FDs
 	numbers := p.placeDescriptors(&s, fds)
 	s.closeRange(p.base, p.limit)
-	for _, w := range p.watches[index] {
-		s.addEpollWatch(numbers[w.epoll], w.epollWatch)
-	}
+	p.addEpollWatches(&s, p.watches[index], numbers)
 	for _, fd := range fds {
 		for _, l := range fd.Locks {
 			s.takeLock(fd.Number, l)

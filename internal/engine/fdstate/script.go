@@ -25,6 +25,10 @@ type Call struct {
 	Path string
 	// By, unless 0, is the pid that the caller must have: a socket remembers it. Only Shared has such calls.
 	By int
+	// Allow, unless 0, is an error that does no harm.
+	Allow unix.Errno
+	// UnlessOne are made next, unless the result is 1.
+	UnlessOne []Call
 }
 
 // script is a list of calls being built. No call needs another's result: the

@@ -30,7 +30,7 @@ func (c *capturer) peekUnix(fd int, d *description, unread int) (err error) {
 		}
 		defer func() { err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, name, previous)) }()
 	}
-	asksForSenders := slices.ContainsFunc(u.Options, func(o sockopt.Option) bool { return o.Is(unix.SOL_SOCKET, unix.SO_PASSCRED) })
+	asksForSenders := u.asksForSenders()
 	receive := unix.Recvmsg
 	if asksForSenders {
 		receive = c.tree.Recvmsg
@@ -71,4 +71,68 @@ func senderIn(control []byte) (int, error) {
 		}
 	}
 	return 0, busy("an unread message on a Unix socket whose sender is unknown")
+}
+
+// checkUnread makes sure that a wake can give back all messages. A peek misses an empty one that was
+// peeked at before, but its sender is still charged for it. That tells how many there are, and not where.
+func (c *capturer) checkUnread(index int, h held, d *description) error {
+	u := d.Unix
+	foundBytes, err := tryRefill(u)
+	if err != nil || u.Type == unix.SOCK_STREAM || u.Peer < 0 || !c.state.isPair(index) {
+		return err
+	}
+	var isReadable bool // if not, the sender's messages went elsewhere
+	err = h.borrow(func(fd int) error {
+		events, err := readiness(fd)
+		isReadable = events&unix.POLLIN != 0
+		return err
+	})
+	if err != nil || !isReadable {
+		return err
+	}
+	return c.holders[u.Peer].borrow(func(sender int) error {
+		sentBytes, err := unix.IoctlGetInt(sender, unix.SIOCOUTQ)
+		if err != nil || sentBytes <= foundBytes {
+			return err
+		}
+		each, err := tryRefill(&unixSocket{Type: u.Type, Unread: [][]byte{{}}})
+		if err != nil {
+			return err
+		} else if (sentBytes-foundBytes)%each != 0 || u.asksForSenders() || slices.ContainsFunc(u.Unread, func(m []byte) bool { return len(m) > 0 }) {
+			return busy("an empty message on a Unix socket that was peeked at")
+		}
+		hidden := (sentBytes - foundBytes) / each
+		if err := c.budget.spend(hidden * pageBytes); err != nil {
+			return err
+		}
+		u.Unread = append(u.Unread, slices.Repeat([][]byte{{}}, hidden)...)
+		_, err = tryRefill(u)
+		return err
+	})
+}
+
+func (u *unixSocket) asksForSenders() bool {
+	return slices.ContainsFunc(u.Options, func(o sockopt.Option) bool { return o.Is(unix.SOL_SOCKET, unix.SO_PASSCRED) })
+}
+
+// tryRefill makes the refill that a wake would, and returns the memory that it takes.
+func tryRefill(u *unixSocket) (bytes int, err error) {
+	if len(u.Unread) == 0 {
+		return 0, nil
+	}
+	pair, err := unix.Socketpair(unix.AF_UNIX, u.Type|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("make Unix socket pair: %w", err)
+	}
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	if err := largestSendBuffer.Set(pair[0]); err != nil {
+		return 0, err
+	}
+	for _, message := range u.Unread {
+		if n, err := unix.SendmsgN(pair[0], message, nil, nil, refillFlags); err != nil || n != len(message) {
+			return 0, busy("more unread bytes on a Unix socket than a new one takes")
+		}
+	}
+	return unix.IoctlGetInt(pair[0], unix.SIOCOUTQ)
 }

@@ -59,14 +59,13 @@ func (c *capturer) saveUnixSockets() error {
 			if d.Reset, err = wasReset(fd, d.Unix, facts[i].unread); err != nil || d.Reset && facts[i].unread == 0 { // a peek would take the error
 				return err
 			}
-			err = c.peekUnix(fd, d, facts[i].unread)
-			return cmp.Or(err, checkFits(d.Unix))
+			return c.peekUnix(fd, d, facts[i].unread)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	return c.eachOfKind(kindUnix, c.checkDatagrams)
+	return cmp.Or(c.eachOfKind(kindUnix, c.checkDatagrams), c.eachOfKind(kindUnix, c.checkUnread))
 }
 
 // wasReset reports whether a connection has yet to tell that its peer closed with bytes unread.
@@ -82,28 +81,6 @@ func wasReset(fd int, u *unixSocket, unread int) (bool, error) {
 		return false, busy("an unread error on a Unix socket")
 	}
 	return true, err
-}
-
-// checkFits tries the refill that a wake would make.
-func checkFits(u *unixSocket) error {
-	if len(u.Unread) == 0 {
-		return nil
-	}
-	pair, err := unix.Socketpair(unix.AF_UNIX, u.Type|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("make Unix socket pair: %w", err)
-	}
-	defer unix.Close(pair[0])
-	defer unix.Close(pair[1])
-	if err := largestSendBuffer.Set(pair[0]); err != nil {
-		return err
-	}
-	for _, message := range u.Unread {
-		if n, err := unix.SendmsgN(pair[0], message, nil, nil, refillFlags); err != nil || n != len(message) {
-			return busy("more unread bytes on a Unix socket than a new one takes")
-		}
-	}
-	return nil
 }
 
 func (c *capturer) describeUnix(u *unixSocket, facts unixFacts, byInode map[uint64]int, onVolumes map[fileID][]byte) error {

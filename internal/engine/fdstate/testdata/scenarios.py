@@ -1044,21 +1044,61 @@ def known_pidfd_of_a_peer() -> None:
     signal.pidfd_send_signal(pair[0].getsockopt(socket.SOL_SOCKET, peer_pidfd), 0)
 
 
-def known_spent_watch() -> None:
+def test_spent_watches() -> None:
+    poller, (reader, writer), pair, (empty, filler) = select.epoll(), os.pipe(), socket.socketpair(), os.pipe()
+    for fd in reader, pair[0], empty:
+        poller.register(fd, select.EPOLLIN | select.EPOLLONESHOT)
+    for fd in writer, pair[1].fileno(), filler:
+        os.write(fd, b"x")
+    same((len(poller.poll()), pair[0].recv(1), os.read(empty, 1)), (3, b"x", b"x"))
+    poller.register(unspent := os.eventfd(1), select.EPOLLIN | select.EPOLLONESHOT)
+    pause()
+    os.close(writer)
+    pair[1].close()
+    os.write(filler, b"x")
+    same(poller.poll(0), [(unspent, select.EPOLLIN)])
+    for fd in reader, pair[0], empty:
+        poller.modify(fd, select.EPOLLIN)
+    same(len(poller.poll(0)), 3)
+
+
+def test_empty_messages_that_were_peeked_at() -> None:
+    sender, reader = socket.socketpair(type=socket.SOCK_DGRAM)
+    for _ in range(3):
+        sender.send(b"")
+    reader.recv(9, socket.MSG_PEEK)
+    pause()
+    same([reader.recv(9, socket.MSG_DONTWAIT) for _ in range(3)], [b""] * 3)
+    fails(errno.EAGAIN, lambda: reader.recv(9, socket.MSG_DONTWAIT))
+
+
+def busy_hidden_message_among_others() -> None:
+    """an empty message on a Unix socket"""
+    sender, reader = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    for message in b"", b"x":
+        sender.send(message)
+    reader.recv(9, socket.MSG_PEEK)
+    pause()
+    same([reader.recv(9), reader.recv(9)], [b"", b"x"])
+
+
+def known_spent_watch_of_an_empty_pipe() -> None:
     """hidden-kernel-state"""
     poller, (reader, writer) = select.epoll(), os.pipe()
     poller.register(reader, select.EPOLLIN | select.EPOLLONESHOT)
     os.write(writer, b"x")
     poller.poll()
+    os.read(reader, 1)
     pause()
     os.close(writer)
     same(poller.poll(0), [])
 
 
-def known_empty_message_that_was_peeked_at() -> None:
+def known_hidden_message_whose_sender_is_closed() -> None:
     """hidden-kernel-state"""
     sender, reader = socket.socketpair(type=socket.SOCK_DGRAM)
     sender.send(b"")
+    sender.close()
     reader.recv(9, socket.MSG_PEEK)
     pause()
     same(reader.recv(9, socket.MSG_DONTWAIT), b"")
