@@ -190,7 +190,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | partly fixed |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and a release that gives only 404 goes live if it has no health path. | open |
-| [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | open |
+| [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | partly fixed |
 | [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [restore-leaves-durable-cache](bugs/open/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still has values from the replaced database. | open |
