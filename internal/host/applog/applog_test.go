@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -133,4 +134,19 @@ func FuzzRead(f *testing.F) {
 		require.NoError(t, os.WriteFile(filepath.Join(s.dir, string(id), currentFile), []byte(content), 0o600))
 		require.LessOrEqual(t, len(texts(t, s, Query{Tail: tail})), strings.Count(content, "\n"))
 	})
+}
+
+func TestALongLineIsSplitBetweenItsLetters(t *testing.T) {
+	for _, line := range []string{strings.Repeat("€", LineBytes), "x" + strings.Repeat("😀", LineBytes/2)} {
+		s := NewStore(t.TempDir())
+		l := s.Open(id)
+		write(l, line)
+		l.Close()
+		joined := ""
+		for _, text := range texts(t, s, Query{}) {
+			require.True(t, utf8.ValidString(text))
+			joined += strings.TrimPrefix(text, "app ")
+		}
+		require.Equal(t, line, joined)
+	}
 }

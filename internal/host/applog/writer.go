@@ -3,6 +3,7 @@ package applog
 import (
 	"bytes"
 	"io"
+	"unicode/utf8"
 )
 
 // Writer returns a writer that cuts a stream into lines from source, which is one
@@ -23,7 +24,7 @@ func (w *lineWriter) Write(p []byte) (int, error) {
 		w.partial, rest = append(w.partial, rest[:n]...), rest[n:]
 		end := bytes.LastIndexByte(w.partial, '\n') + 1
 		if end == 0 && len(w.partial) == LineBytes {
-			end = LineBytes
+			end = wholeRunes(w.partial)
 		}
 		w.flush(end)
 	}
@@ -40,4 +41,14 @@ func (w *lineWriter) flush(end int) {
 		w.log.add(w.source, w.partial[:end])
 		w.partial = append(w.partial[:0], w.partial[end:]...)
 	}
+}
+
+// wholeRunes returns the length of text without a last character that is only begun.
+func wholeRunes(text []byte) int {
+	for start := len(text) - 1; start >= max(0, len(text)-utf8.UTFMax); start-- {
+		if !utf8.FullRune(text[start:]) {
+			return start
+		}
+	}
+	return len(text)
 }
