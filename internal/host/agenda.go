@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"net"
 	"os"
@@ -25,7 +26,8 @@ import (
 const (
 	// An app writes times to files in wishFolder, in its /tmp, whose names begin with holdFile or wakeFile.
 	wishFolder, holdFile, wakeFile = "tidewell", "awake-until", "wake-at"
-	maxWishes                      = 1000
+	// So many files are read, and so many of their holds are sealed.
+	maxWishes, maxHolds = 10_000, 1000
 	// shortestSleep is the least that a sleep is worth. It is well within the life of a job's lock.
 	shortestSleep = 10 * time.Second
 	// failedSleep is how long an app sleeps that has work left and does not boot.
@@ -122,8 +124,12 @@ func (a *agenda) addWishes(proc *process) {
 		return // as in most apps
 	}
 	defer folder.Close()
-	names, err := folder.Readdirnames(maxWishes)
-	a.missed(err)
+	names, err := folder.Readdirnames(maxWishes + 1)
+	if a.missed(err); len(names) > maxWishes {
+		a.held = fmt.Sprintf("%s has over %d files, too many to read: remove those whose time has passed", path.Join(sandbox.TempDir, wishFolder), maxWishes)
+		a.wishesRead = false
+		return
+	}
 	a.holds = map[int64]time.Duration{}
 	for _, name := range names {
 		holds, file := strings.HasPrefix(name, holdFile), path.Join(wishFolder, name)
@@ -144,7 +150,9 @@ func (a *agenda) addWishes(proc *process) {
 			proc.in.log.Printf("%q is ignored: write a Unix time in seconds, or one such as 2030-01-31T12:00:00Z", path.Join(sandbox.TempDir, file))
 		case holds && time.Until(at) <= 0, proc.in.hadTimeSince(at):
 		case holds:
-			a.holds[named.UnixMilli()] = time.Until(at)
+			if len(a.holds) < maxHolds {
+				a.holds[named.UnixMilli()] = time.Until(at)
+			}
 			a.held = "the app holds sleep off until " + at.UTC().Format(time.RFC3339)
 		default:
 			a.wakes, a.wakeMilli = append(a.wakes, at), min(cmp.Or(a.wakeMilli, math.MaxInt64), at.UnixMilli())

@@ -104,3 +104,16 @@ func TestAJobOfSidekiqCronGetsItsWake(t *testing.T) {
 		require.Zero(t, s.NextWake(s.context(), time.Time{}))
 	}
 }
+
+func TestSpentWishesHideNoOther(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	due := time.Now().Add(time.Hour)
+	s.eval(fmt.Sprintf(`var fs = require("fs"), n = 0; fs.mkdirSync("/tmp/tidewell")
+		var spend = count => { while (count--) fs.writeFileSync("/tmp/tidewell/awake-until-" + n++, "1") }
+		spend(1000); fs.writeFileSync("/tmp/tidewell/wake-at", "%d"); spend(1000); globalThis.spend = spend; 0`, due.Unix()))
+	require.Empty(t, s.work())
+	require.WithinDuration(t, due, s.NextWake(s.context(), time.Time{}), time.Second)
+	s.eval("spend(8000); 0")
+	require.Contains(t, s.work(), "remove")
+}
