@@ -46,3 +46,28 @@ func requireMissedCall(t *testing.T, earlier ...app.Release) {
 		}
 	})
 }
+
+func TestACallIsMadeUpAfterALongLossOfTheQuorum(t *testing.T) {
+	for _, startsAfter := range []time.Duration{0, 3 * time.Minute} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			home := l.Node(1).Process()
+			missed := time.Now().UTC().Truncate(time.Minute).Add(2 * time.Minute)
+			release, err := verb.Deploy(home.Ctx, managerOf(home), stackID, func(r app.Release) (app.Release, error) {
+				r.Schedules = []app.Schedule{{Cron: missed.Format("4 15 * * *"), Path: "/missed"}}
+				return r, nil
+			}, verb.DeployOptions{NoStart: true})
+			l.Sleep(30 * time.Second)
+			l.CutOff(1)
+			l.Sleep(startsAfter)
+			scheduler := schedule.New(home.Ctx, managerOf(home), "localhost")
+			scheduler.Set(stackID, release)
+			go scheduler.Run(home.Ctx)
+			l.Sleep(20 * time.Minute)
+			l.Heal()
+			l.Sleep(2 * time.Minute)
+			if state, _ := managerOf(home).Peek(stackID); err != nil || !slices.Equal(state.FiredUnix, []int64{missed.Unix()}) {
+				l.Failf("wanted a call for %d, and got %v, %v", missed.Unix(), state.FiredUnix, err)
+			}
+		})
+	}
+}

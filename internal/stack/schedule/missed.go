@@ -9,13 +9,43 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/wait"
 )
 
 // lookBack is how late a schedule's last call is still made.
 const lookBack = 24 * time.Hour
 
+const quorumLook = 30 * time.Second
+
+func (s *Scheduler) makeUp(id app.ID, schedules []app.Schedule) {
+	if !s.catchUp(id, schedules) {
+		s.outlastOutage(id)
+	}
+}
+
+// outlastOutage catches up once the stack has a quorum. Calls that fail in spite of one, as to an app that does not boot, are given up.
+func (s *Scheduler) outlastOutage(id app.ID) {
+	if _, waits := s.inOutage.LoadOrStore(id, true); waits {
+		return
+	}
+	defer s.inOutage.Delete(id)
+	for tried := false; wait.For(s.node, quorumLook); {
+		s.mu.Lock()
+		schedules := s.byStack[id].schedules
+		s.mu.Unlock()
+		if len(schedules) == 0 {
+			return
+		}
+		_, err := s.stacks.Confirmed(s.node, id)
+		if err == nil && (tried || s.catchUp(id, schedules)) {
+			return
+		}
+		tried = err == nil
+	}
+}
+
 // catchUp makes the calls that fell due while no replica's node ran. This replica may be stale, so the home has the last word.
-func (s *Scheduler) catchUp(id app.ID, schedules []app.Schedule) {
+func (s *Scheduler) catchUp(id app.ID, schedules []app.Schedule) (done bool) {
 	ctx, cancel := context.WithTimeout(s.node, giveUpAfter)
 	defer cancel()
 	known, _ := s.stacks.Peek(id)
@@ -30,6 +60,7 @@ func (s *Scheduler) catchUp(id app.ID, schedules []app.Schedule) {
 			return s.fireAtHome(ctx, firing{ID: id, DueUnix: due.Unix(), Late: true})
 		})
 	}
+	return ctx.Err() == nil
 }
 
 // pastDueTimes returns, oldest first, those that a node which had kept running would still try, and the last of each schedule.

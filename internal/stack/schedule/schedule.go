@@ -44,6 +44,7 @@ type Scheduler struct {
 	byStack     map[app.ID]timetable
 	alarms      map[app.ID]alarm
 	withWorkers map[app.ID]bool
+	inOutage    sync.Map // has each app.ID for which outlastOutage runs
 }
 
 // timetable is the schedules of one release.
@@ -67,6 +68,7 @@ func New(ctx context.Context, stacks *stack.Manager, domain string) *Scheduler {
 	peer.Handle(stacks.Peers, fireCall, func(call context.Context, _ peer.ID, f firing) (struct{}, error) {
 		return struct{}{}, s.fireHere(ctx, call, f)
 	})
+	peer.Handle(stacks.Peers, idleCall, s.serveIdle)
 	return s
 }
 
@@ -75,7 +77,7 @@ func (s *Scheduler) Set(id app.ID, release app.Release) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(release.Schedules) > 0 && release.Version != s.byStack[id].version {
-		go s.catchUp(id, release.Schedules)
+		go s.makeUp(id, release.Schedules)
 	}
 	delete(s.byStack, id)
 	delete(s.withWorkers, id)
@@ -89,18 +91,20 @@ func (s *Scheduler) Set(id app.ID, release app.Release) {
 
 // Run fires schedules until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
-	for {
-		due := time.Now().Truncate(time.Minute).Add(time.Minute)
-		if !wait.For(ctx, time.Until(due)) {
-			return
-		}
+	nextMinute := func() time.Time { return time.Now().Truncate(time.Minute).Add(time.Minute) }
+	for due := nextMinute(); wait.For(ctx, time.Until(due)); {
+		next := nextMinute()
 		s.mu.Lock()
 		for id, timetable := range s.byStack {
 			if len(pathsDue(timetable.schedules, due)) > 0 {
 				go s.ensureFired(ctx, id, due)
 			}
+			if next.Sub(due) > time.Minute { // the node was paused, or its clock has leapt
+				go s.makeUp(id, timetable.schedules)
+			}
 		}
 		s.mu.Unlock()
+		due = next
 	}
 }
 
@@ -120,6 +124,9 @@ func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 	s.persist(ctx, id, due, func(state ledger.State) bool { return slices.Contains(state.FiredUnix, due.Unix()) }, func(ctx context.Context) error {
 		return s.fireAtHome(ctx, firing{ID: id, DueUnix: due.Unix()})
 	})
+	if ctx.Err() != nil {
+		s.outlastOutage(id)
+	}
 }
 
 func (s *Scheduler) fireAtHome(ctx context.Context, f firing) error {
