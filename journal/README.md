@@ -486,6 +486,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [output-lost-silently](bugs/fixed/output-lost-silently.md) | B | `env list`, `logs` and `tokens create` succeeded though their output could not be written. | fixed |
 | [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
+| [pause-drops-scheduled-call](bugs/fixed/pause-drops-scheduled-call.md) | B | A pause of over a minute, or over 5 minutes without a quorum, silently dropped a daily scheduled call. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
 | [pnpm-replays-install-scripts](bugs/fixed/pnpm-replays-install-scripts.md) | B | A pnpm redeploy replayed the old output of its dependencies' install scripts. | fixed |
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
@@ -697,6 +698,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
+| [long-log-line-loses-a-letter](bugs/fixed/long-log-line-loses-a-letter.md) | C | A log line of over 16 KiB lost a character where it was split. | fixed |
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
 | [lookalike-keys-wake](bugs/fixed/lookalike-keys-wake.md) | C | An app's own keys passed for a Sidekiq namespace. | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
@@ -755,6 +757,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-poller-job-left](bugs/fixed/slow-poller-job-left.md) | C | An app fell asleep over a due job if its Sidekiq polled less than once a minute. | fixed |
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
+| [spent-wishes-hide-a-wake](bugs/fixed/spent-wishes-hide-a-wake.md) | C | A thousand spent files in `/tmp/tidewell` silently hid a wake or a hold. | fixed |
 | [status-hides-destruction](bugs/fixed/status-hides-destruction.md) | C | `status` showed nothing amiss for an app whose destruction was recorded and not finished. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
 | [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
@@ -772,6 +775,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [trap-caught-another-stack](bugs/fixed/trap-caught-another-stack.md) | C | The double activation test held a stack at the wrong step | closed |
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
 | [trial-slow-with-many-views](bugs/fixed/trial-slow-with-many-views.md) | C | A backup took many times as long with many views, or with two materialized views that read each other | fixed |
+| [unaware-home-strands-workers](bugs/fixed/unaware-home-strands-workers.md) | C | A home that came back at once with a damaged log left the app's workers down until a visitor came. | fixed |
 | [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
 | [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
