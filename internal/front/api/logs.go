@@ -194,7 +194,18 @@ func (a *API) serveLogs(w http.ResponseWriter, r *http.Request) error {
 		return writeLines(w, lines[max(0, len(lines)-max(tail, 0)):])
 	}
 	query := applog.Query{Tail: tail, Follow: r.FormValue("follow") == "true"}
-	return a.Host.Logs().Read(r.Context(), app.ID(r.PathValue("id")), query, func(lines []applog.Line) error {
+	return sendLog(r.Context(), w, a.Host.Logs(), app.ID(r.PathValue("id")), query)
+}
+
+// sendLog breaks its response off if it fails after a line, since the rest would pass for the whole.
+func sendLog(ctx context.Context, w http.ResponseWriter, logs *applog.Store, id app.ID, query applog.Query) error {
+	begun := false
+	err := logs.Read(ctx, id, query, func(lines []applog.Line) error {
+		begun = true
 		return errors.Join(writeLines(w, lines), http.NewResponseController(w).Flush())
 	})
+	if err != nil && begun {
+		panic(http.ErrAbortHandler)
+	}
+	return err
 }
