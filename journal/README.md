@@ -649,6 +649,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-destroy-keeps-name](bugs/fixed/cut-destroy-keeps-name.md) | C | After a fault had cut `destroy` short, every repeat failed | fixed |
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
 | [cut-fork-cannot-be-repeated](bugs/fixed/cut-fork-cannot-be-repeated.md) | C | A fork that failed after its record could not be repeated. | fixed |
+| [cut-log-looks-whole](bugs/fixed/cut-log-looks-whole.md) | C | A replica's log whose read failed halfway looked whole, and gained an empty line. | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [cut-undo-keeps-name](bugs/fixed/cut-undo-keeps-name.md) | C | A crash while a failed restore or first deploy was undone kept its name from being used. | fixed |
 | [damage-looks-like-wrong-key](bugs/fixed/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object was reported as a wrong key. | fixed |
