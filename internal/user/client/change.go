@@ -211,10 +211,6 @@ func checkSchedules(schedules []app.Schedule) error {
 		if err != nil {
 			return fmt.Errorf("bad cron schedule %q: %w; write minute, hour, day, month and weekday, or @hourly", s.Cron, err)
 		}
-		if hasDisputedDays(s.Cron) {
-			return fmt.Errorf("unclear cron schedule %q: to call on either its day or its weekday, write the star as a range, such as 1-31/2; "+
-				"to need both, write * for one and have the app check it", s.Cron)
-		}
 		if parsed.Next(time.Now()).IsZero() {
 			return fmt.Errorf("cron schedule %q is never due: check its day and month", s.Cron)
 		}
@@ -251,6 +247,9 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	r.HealthPath, r.Schedules = given(c.HealthPath, r.HealthPath), slices.Clone(given(c.Schedules, r.Schedules))
 	for i, s := range r.Schedules {
 		r.Schedules[i].Cron = app.WithSundayAsZero(s.Cron)
+	}
+	if err := checkNewDays(r.Schedules, base.WithOff().Schedules); err != nil {
+		return r, err
 	}
 	if r.Static != "" && len(r.Schedules) > 0 {
 		return r, errors.New("a static site has no server for a schedule to call: give --cron none")

@@ -20,13 +20,17 @@ func TestSundayIsAlsoTheSeventhDay(t *testing.T) {
 
 func TestDaysThatCronsReadInTwoWaysAreRefused(t *testing.T) {
 	check := func(days string) error {
-		return Change{Schedules: &[]app.Schedule{{Cron: "0 3 " + days, Path: "/"}}}.Check()
+		_, err := Change{Schedules: &[]app.Schedule{{Cron: "0 3 " + days, Path: "/"}}}.Apply(app.Release{Bundle: "files"})
+		return err
 	}
 	for _, days := range []string{"*/2 * 1", "1-7 * */7", "*/100,1-7 * mon", "*/2 * */2", "*/2 * 7"} {
 		require.ErrorContains(t, check(days), "either", days)
 		stored := app.Release{Bundle: "files", Schedules: []app.Schedule{{Cron: "0 3 " + days, Path: "/"}}}
-		_, err := Change{}.Apply(stored)
-		require.NoError(t, err, "an app that has one keeps it")
+		for _, change := range []Change{{}, {Schedules: &stored.Schedules}} {
+			require.NoError(t, change.Check())
+			_, err := change.Apply(stored)
+			require.NoError(t, err, "an app that has one keeps it")
+		}
 	}
 	for _, days := range []string{"*/2 * *", "* * */2", "*/2 * ?", "*/1 * 1", "*/2 * */1", "1-31/2 * 1", "1,15 */2 5"} {
 		require.NoError(t, check(days), days)

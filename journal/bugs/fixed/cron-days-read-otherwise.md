@@ -9,6 +9,6 @@ Status: fixed. Rank C.
 **Fix.** `deploy` refuses such a line, and says how to write each meaning. The manual has the rule.
 Taking up Debian's would silently drop calls that apps get today, and nodes of two releases would disagree.
 
-**Cost.** A `tidewell.toml` with such a line must be changed at its next deploy. Stored lines are called as before.
+**Cost.** A new app cannot have such a line. One that an app has is called as before, and may be deployed again: our first version refused that too.
 
 **Test.** `TestDaysThatCronsReadInTwoWaysAreRefused`.
