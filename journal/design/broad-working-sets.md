@@ -2,7 +2,7 @@
 
 Topic: Memory. Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules.
 
-Of its rules only the guess after a survey and the reserves remain; see [paging-policy.md](paging-policy.md).
+Of its rules only the guess after a survey remains; see [paging-policy.md](paging-policy.md). The reserves [gave stale answers](../bugs/fixed/large-workers-answer-stale.md).
 
 Redmine under Puma took 1,199 ms at p50 and read 554 MB on every wake, where the other programs took 20 to 40 ms. All times here
 are from a 32-core guest shared with other work, at load averages of 25 to 200. Counts of pages and bytes are the firmer evidence.

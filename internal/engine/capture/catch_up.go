@@ -46,9 +46,7 @@ type restWatch struct {
 func (w *restWatch) haveCaughtUp(arrivals []*arrival) bool {
 	used := map[*arrival]time.Duration{}
 	for _, a := range arrivals {
-		if a.isReserve {
-			continue
-		} else if !a.isLed {
+		if !a.isLed {
 			return false
 		} else if a.cpu(userTime)-a.cpuWhenLed < catchUpCPU {
 			used[a] = a.cpu(exactTime)

@@ -152,7 +152,7 @@ func (r *Restored) Resume() {
 	r.launched.Do(func() {
 		r.pager.Resumed()
 		for _, a := range r.usher.arrivals {
-			r.resumed = append(r.resumed, &arrival{pid: a.pid, isReserve: a.isReserve, isLed: true, cpuWhenLed: a.cpu(userTime)})
+			r.resumed = append(r.resumed, &arrival{pid: a.pid, isLed: true, cpuWhenLed: a.cpu(userTime)})
 		}
 		for _, p := range slices.Backward(r.program.tree.Processes) {
 			if !p.Zombie {
@@ -319,7 +319,7 @@ func (r *Restored) serveReports(socket *os.File) error {
 		default:
 			if err = r.pager.Attach(report.subject, report.pid, report.fd); err == nil {
 				at := slices.IndexFunc(b.tree.Processes, func(p *process) bool { return !p.Zombie && b.spaces[p.PID] == report.subject })
-				err = r.usher.expect(b.tree.Processes[at], b.parked[b.tree.Processes[at].PID], report.pid, r.pager.IsReserve(report.subject))
+				err = r.usher.expect(b.tree.Processes[at], b.parked[b.tree.Processes[at].PID], report.pid)
 			}
 		}
 		if err != nil {

@@ -35,7 +35,6 @@ type arrival struct {
 	parked     latch
 	pid, pidfd int
 	threads    []*guest // while it is being led
-	isReserve  bool     // the pager holds it back, so nothing waits for it
 	isLed      bool
 	cpuWhenLed time.Duration
 	lastAtWork int // a thread
@@ -48,12 +47,12 @@ type guest struct {
 }
 
 // expect notes a process, which the node knows by that pid.
-func (u *usher) expect(saved *process, parked latch, pid int, isReserve bool) error {
+func (u *usher) expect(saved *process, parked latch, pid int) error {
 	pidfd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return fmt.Errorf("open process %d: %w", saved.PID, err)
 	}
-	u.arrivals = append(u.arrivals, &arrival{saved: saved, parked: parked, pid: pid, pidfd: pidfd, isReserve: isReserve})
+	u.arrivals = append(u.arrivals, &arrival{saved: saved, parked: parked, pid: pid, pidfd: pidfd})
 	return nil
 }
 

@@ -61,16 +61,6 @@ func (p *Pager) HotPages() (ahead, unprotected int) {
 	return ahead, unprotected
 }
 
-// Reserves counts the workers whose working sets the wake does not wait for.
-func (p *Pager) Reserves() (count int) {
-	for _, o := range p.originals {
-		if o.reserve != nil && len(o.reserve.pieces) > 0 {
-			count++
-		}
-	}
-	return count
-}
-
 // Stall keeps the first space's messages unread until goOn.
 func (p *Pager) Stall() (goOn func()) {
 	s := p.originals[0].space

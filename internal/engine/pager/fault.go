@@ -22,8 +22,6 @@ const (
 func (s *space) fault(address uint64, scratch []byte) error {
 	if s.pager.recorder != nil {
 		return s.recordFault(address)
-	} else if s.putOff(address) {
-		return nil
 	}
 	p, page, began := s.pager, address/pageSize, time.Now()
 	at := s.resolve(page)

@@ -95,9 +95,8 @@ type Pager struct {
 // original is a space that the image describes.
 type original struct {
 	attached chan struct{}
-	space    *space   // set before attached is closed
-	reserve  *reserve // nil for most
-	inherits bool     // it is forked with its parent's pages
+	space    *space // set before attached is closed
+	inherits bool   // it is forked with its parent's pages
 	toMark   []pageRange
 	bare     gapList
 }
@@ -191,7 +190,7 @@ func (p *Pager) Attach(index, pid, fd int) error {
 	}
 	o, l := p.originals[index], p.layout.Spaces[index]
 	s := &space{
-		pid: pid, inherits: o.inherits, private: p.stores[index], reserve: o.reserve, pagemap: -1, bare: o.bare,
+		pid: pid, inherits: o.inherits, private: p.stores[index], pagemap: -1, bare: o.bare,
 		fd: uffd(fd), gaps: l.Gaps, view: view{private: unmoved, shared: l.Mappings},
 	}
 	s.mu.Lock()

@@ -50,10 +50,11 @@ func (p *Pager) hotPieces(later bool, first int) (pieces []hotPiece) {
 func (p *Pager) prefetch() {
 	installed := p.hotPieces(false, 0)
 	later := p.hotPieces(true, len(installed))
-	isLoaded := func(piece hotPiece) bool { return slices.Max(piece.memories) < p.wholeMemories }
-	installed, later = slices.DeleteFunc(installed, isLoaded), slices.DeleteFunc(later, isLoaded)
-	p.findReserves()
-	installed, later = p.withoutReserves(installed), p.withoutReserves(later)
+	spare := p.spareWorkers()
+	isNeedless := func(piece hotPiece) bool {
+		return !slices.ContainsFunc(piece.memories, func(memory int) bool { return memory >= p.wholeMemories && !spare[memory] })
+	}
+	installed, later = slices.DeleteFunc(installed, isNeedless), slices.DeleteFunc(later, isNeedless)
 	p.watch.toMissBehind.Store(int64(policy.MissesForBehind(len(later) * image.MaxReadPages)))
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
@@ -73,7 +74,6 @@ func (p *Pager) prefetch() {
 	p.beforeRunning(p.prefetchZeros)
 	p.tasks.Go(func() {
 		reads.Wait()
-		p.tasks.Go(p.loadReserves)
 		if wait.On(p.ctx, p.watch.wantsBehind) == nil {
 			p.loadPieces(later)
 		}

@@ -35,7 +35,6 @@ type space struct {
 	pid      int   // 0 for a fork: the event does not say
 	inherits bool  // see original
 	private  *store
-	reserve  *reserve // nil for most
 	// unsure is set once a pending page may lack its marker: in a fork, and after a move or a doubt that was wrong.
 	unsure atomic.Bool
 	bare   gapList // the areas without markers; a fork has none, since they are MADV_DONTFORK

@@ -1,10 +1,13 @@
 package pager_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/stub/stubtest"
 )
@@ -44,16 +47,56 @@ func TestAWrongGuessIsDroppedWithinAFewWakes(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
-func TestAWakeWaitsForOneWorkerOnly(t *testing.T) {
+func TestWorkersWhoseCopiesMayNotFitAreLeftToTheirFaults(t *testing.T) {
 	t.Parallel()
 	s := bootWorkers(t, 3)
 	s.Sleep()
-	restored, err := s.Restore(stubtest.Start(t, stub.Options{}), s.RestoreOptions())
+	opts := s.RestoreOptions()
+	opts.MemoryBytes = 3 * heapMegabytes * megabyte
+	restored, err := s.Restore(stubtest.Start(t, stub.Options{}), opts)
 	require.NoError(t, err)
-	require.Equal(t, 2, s.Pager.Reserves())
 	restored.Resume()
-	s.Cycle() // most likely while they load
+	frozen, residentMegabytes := s.Freeze(), 0
+	for _, pid := range frozen.PIDs() {
+		status, err := proc.Status(pid)
+		require.NoError(t, err)
+		residentMegabytes += proc.Numbers(strings.Fields(status.Text("RssAnon")))[0] >> 10
+	}
+	frozen.Thaw()
+	require.InDelta(t, heapMegabytes, residentMegabytes, heapMegabytes/4)
+	s.Cycle()
 	for range 10 {
 		s.do("scan", 0, heapPages)
 	}
+}
+
+func TestTheTimersOfLargeWorkersRunBeforeTheFirstRequest(t *testing.T) {
+	t.Parallel()
+	s := boot(t, "/usr/bin/python3", "-uc", `
+import os, random, socket, threading, time
+heap, value, workers = bytearray(b"x") * (96 << 20), b"stale", []
+def refresh():
+    global value
+    sum(number for number in range(400000))
+    value = b"fresh"
+for _ in range(2):
+    near, far = socket.socketpair()
+    workers.append(near)
+    if os.fork() == 0:
+        threading.Timer(3600, refresh).start()
+        while request := far.recv(1):
+            for _ in range(20000 * (request == b"b")): heap[random.randrange(len(heap))]
+            far.send(value)
+print("ready")
+while request := input().encode():
+    print(*[worker.send(request) and worker.recv(5).decode() for worker in workers])`)
+	s.Ask("v")
+	s.Usage.Forget()
+	s.Ask("b")
+	require.NoError(t, s.Survey(t.Context()))
+	s.Sleep()
+	opts := s.RestoreOptions()
+	opts.Overslept, opts.CatchUpLimit = 2*time.Hour, time.Hour
+	s.WakeWith(opts).AwaitCatchUp(t.Context())
+	require.Equal(t, "fresh fresh", s.Ask("v"))
 }
