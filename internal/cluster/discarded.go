@@ -53,15 +53,28 @@ func keepYielded(groupsDir string) (others []discarded, _ error) {
 	return others, failed
 }
 
-// reclaim compares each replica with its stack as that is now. A stack that has no name is passed over.
+// reclaim compares each replica with its stack as that is now.
 func (c *Cluster) reclaim(replicas []discarded) {
 	ctx := c.Context()
 	for gap := time.Second / 4; len(replicas) > 0 && wait.For(ctx, gap); gap = min(2*gap, time.Minute) {
 		replicas = slices.DeleteFunc(replicas, func(old discarded) bool {
 			listed, err := c.Directory.Locate(ctx, old.id)
-			return err == nil && (len(listed.Voters) == 0 || c.Groups.Reclaim(ctx, old.id, old.dir, listed.Voters) == nil)
+			if err == nil && len(listed.Voters) == 0 {
+				return c.isMoot(old)
+			}
+			return err == nil && c.Groups.Reclaim(ctx, old.id, old.dir, listed.Voters) == nil
 		})
 	}
+}
+
+// isMoot reports whether the replica of a stack without a name needs no further look. A recovery may give the name back.
+func (c *Cluster) isMoot(old discarded) bool {
+	if _, err := os.Stat(old.dir); errors.Is(err, os.ErrNotExist) {
+		return true
+	}
+	stack, _ := directory.StackOf(old.id)
+	destroyed, err := c.Directory.Released(c.Context(), stack)
+	return err == nil && destroyed
 }
 
 // DiscardedReplicas returns the folders of those that may yet become forks.

@@ -98,3 +98,16 @@ func FuzzApplyRemoval(f *testing.F) {
 		require.Equal(t, l.Removed(other), n.ID != other || n.Health == Retired)
 	})
 }
+
+// They would be a quorum of a stack that has been recovered without them.
+func TestTwoRemovedNodesOfFiveDoNotStartOnEachOthersWord(t *testing.T) {
+	cfgs := configs(t, 5, 3)
+	lists := start(t, cfgs...)
+	requireAllSee(t, lists, 5, 0)
+	stop(t, lists[:2]...)
+	require.NoError(t, lists[2].Remove(lists[0].selfID, lists[1].selfID))
+	stop(t, lists[2:]...)
+	startInBackground(t, cfgs[0])
+	_, err := tryStart(t, cfgs[1], 3*time.Second)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}

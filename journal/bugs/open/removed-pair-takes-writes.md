@@ -9,7 +9,7 @@ Found by the developers and a tester, all models.
 **Cause.** They are a quorum, and no word of the removal reaches them.
 
 **Fixed: the writes were out of reach.** They went to `groups.discarded`, which no verb could open. A node that has joined anew now compares each discarded replica with its stack, after any recovery, and one with writes that the stack lacks becomes a fork.
-That also serves a machine that was given up too soon, and one that ran on an old disk. An app that was destroyed, or has no name at that start, is passed over.
+That also serves a machine that was given up too soon, and one that ran on an old disk. An app that was destroyed is passed over.
 
 **The acknowledgement cannot be prevented.** The two receive exactly what they would if all the other nodes had died, and in a cluster of three they must then serve.
 A lease from most nodes would help only clusters of five or more, rest on clocks, and stop every stack on the small side of an ordinary partition. It was not built.
