@@ -99,6 +99,8 @@ func (m *Manager) serveDiskDelay(ctx context.Context, _ peer.ID, q diskQuestion)
 type diskWatch struct {
 	history progress
 	probes  prober
+	rivals  rivals
+	bulk    bool        // the log has been behind by bulkBytes since it was last level
 	served  atomic.Bool // a pass is done since the last sample
 }
 
@@ -113,13 +115,21 @@ func (s *session) watchDisk() {
 			Stake: home.Serving, Lag: history.lag, Starved: history.starved, Stalled: max(demand.Stalled, s.Tenure().Machine().LongestRead(), s.blockedFor()),
 			Waiting: demand.Waiting, Refused: demand.Refused, KnownSlow: m.wasOutpacedLately(),
 		}
+		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= bulkBytes)
+		now.Bulk = s.disk.bulk
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
 			now.Delay, now.Pressure = m.Pace.DiskDelay(), m.Pace.Prices().Pressure
 		}
 		if s.disk.probes.due(s) || now.SlowerThan() > 0 {
 			log.Probe()
 		}
-		if !history.othersCommit() || !m.anyBeats(s.Context(), m.otherReplicas(s.ID), diskQuestion{}, now.SlowerThan()) {
+		best := now.SlowerThan()
+		if best > 0 && (history.othersCommit() || now.Bulk) {
+			if best = m.bestDelay(s.Context(), m.otherReplicas(s.ID), best); best < now.SlowerThan() {
+				now.Rival = s.disk.rivals.worstWith(best)
+			}
+		}
+		if !history.othersCommit() || best >= now.SlowerThan() {
 			if waited = max(waited-2*sampleGap, 0); waited == 0 {
 				return
 			}
@@ -127,6 +137,7 @@ func (s *session) watchDisk() {
 		}
 		waited = min(waited+sampleGap, home.Serving.Patience())
 		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() {
+			m.Logger.Info("stack leaves this disk", "stack", s.ID, "signs", now)
 			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)
 		}

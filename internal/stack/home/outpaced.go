@@ -36,6 +36,8 @@ var bars = [...]struct {
 const (
 	// A stack that serves moves only for a crowd, or for a step that stands still. One slow migration is left to finish.
 	crowd, standstill = 16, time.Second
+	// A step of a bulk load takes seconds on a disk that works. bulkStandstill still leaves time for a boot.
+	bulkStandstill = 7 * time.Second
 	// slowCommit is a lag that no quick disk keeps up, although one is often the last of three.
 	slowCommit = 15 * time.Millisecond
 	// A node that waits this long for a processor lags whatever its disk does, by up to so many such waits.
@@ -62,6 +64,8 @@ type Signs struct {
 	// The rest is known only of a stack that serves.
 	Lag       time.Duration // of each commit here, behind the other replicas
 	Stalled   time.Duration // the age of the read that it waits for
+	Bulk      bool          // the commits that lag are large, as those of an import
+	Rival     time.Duration // the greatest delay that the best of the other disks has lately had
 	Waiting   int           // requests
 	Refused   bool          // more would wait, were they not turned away
 	KnownSlow bool          // another stack has just left this disk, so a crowd need not prove it again
@@ -84,6 +88,13 @@ func (s Signs) ToBeat() time.Duration {
 	patience, crowded := bars[s.Stake].patience, s.Waiting >= crowd || s.Refused
 	if crowded && s.KnownSlow {
 		patience /= 4
+	}
+	// A home writes more than its followers, so under a bulk load it is the last of disks that are alike.
+	if s.Bulk && (s.Rival >= pace.SlowDisk || !crowded && s.Lag < bulkStandstill) {
+		s.Lag = 0
+		if s.Rival >= s.SlowerThan() {
+			return 0
+		}
 	}
 	if s.Waited < patience || s.Stake == Serving && !crowded && max(s.Lag, s.Stalled) < standstill {
 		return 0

@@ -163,6 +163,12 @@ func (g *Handle) Progress() (stored, committed uint64) {
 	return stored, committed
 }
 
+// Backlog returns the bytes between the two figures of Progress, if the second is ahead.
+func (g *Handle) Backlog() (bytes int) {
+	g.look(func(c *core.Core) { bytes = c.Backlog() })
+	return bytes
+}
+
 // Probe gives the members' disks something to write if all is committed, so that Progress compares them.
 func (g *Handle) Probe() { g.use((*core.Core).Probe) }
 

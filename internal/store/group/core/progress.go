@@ -21,6 +21,15 @@ func (c *Core) Progress() (stored, committed uint64) {
 	return stored, c.state.Commit
 }
 
+// Backlog returns the bytes that a quorum has stored, and its leader has not.
+func (c *Core) Backlog() int {
+	stored, committed := c.Progress()
+	if stored = max(stored, c.log.base()); stored >= committed {
+		return 0
+	}
+	return c.log.bytesBetween(stored, committed)
+}
+
 // Probe has a leader with nothing to commit append an empty entry, which no machine sees.
 func (c *Core) Probe() {
 	// A leader on its way out appends nothing; see propose.
