@@ -73,8 +73,12 @@ type reply struct {
 
 // awaitSilence returns when the node has been silent for so long, or ctx has ended.
 func (m *Manager) awaitSilence(ctx context.Context, node peer.ID, patience time.Duration) {
-	for !m.silences.Exceeds(node, patience) && wait.For(ctx, probeAfter) && m.silences.Answers(ctx, node, patience) {
+	for !m.silences.Exceeds(node, m.stretch(node, patience)) && wait.For(ctx, probeAfter) && m.silences.Answers(ctx, node, m.stretch(node, patience)) {
 	}
+}
+
+func (m *Manager) stretch(node peer.ID, patience time.Duration) time.Duration {
+	return home.Stretch(patience, m.silences.LongestStall(node))
 }
 
 // askRounds returns the first outcome that is no refusal, or else the last round's. The state has the seal that a round may name.
@@ -104,7 +108,7 @@ func (m *Manager) askRounds(ctx context.Context, request relay, state ledger.Sta
 
 // relayTo asks a node and waits for as long as it answers pings: a wake may be slow.
 func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, patience time.Duration) (reply, error) {
-	if m.silences.Exceeds(node, patience) {
+	if m.silences.Exceeds(node, m.stretch(node, patience)) {
 		return reply{}, peer.ErrUnreachable
 	}
 	call, cancel := context.WithCancelCause(ctx)

@@ -14,6 +14,7 @@ const (
 	silentPing = 2 * time.Second
 	// silenceMemory is how long a silent node is still pinged after anyone last asked about it.
 	silenceMemory = 30 * time.Second
+	stallMemory   = 15 * time.Second
 	// A silence is counted every silenceTick. Of a longer gap than silenceStall the rest
 	// does not count: this node was not running, and the answer may lie unread.
 	silenceTick, silenceStall = 50 * time.Millisecond, 100 * time.Millisecond
@@ -26,6 +27,13 @@ type Silences struct {
 
 	mu   sync.Mutex
 	open map[ID]*silence
+	// stalls has the longest silence that each node has lately ended by answering.
+	stalls map[ID]stall
+}
+
+type stall struct {
+	length time.Duration
+	ended  time.Time
 }
 
 type silence struct {
@@ -52,7 +60,22 @@ func (s *Silences) count(current *silence) time.Duration {
 
 // NewSilences returns a Silences that has no goroutine while all nodes answer.
 func NewSilences(ping func(context.Context, ID) error) *Silences {
-	return &Silences{ping: ping, open: map[ID]*silence{}}
+	return &Silences{ping: ping, open: map[ID]*silence{}, stalls: map[ID]stall{}}
+}
+
+// LongestStall returns the longest silence that the node has lately ended by answering.
+func (s *Silences) LongestStall(node ID) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.longestStall(node)
+}
+
+// longestStall needs mu.
+func (s *Silences) longestStall(node ID) time.Duration {
+	if time.Since(s.stalls[node].ended) > stallMemory {
+		delete(s.stalls, node)
+	}
+	return s.stalls[node].length
 }
 
 // Exceeds reports whether the node is already known to have been silent for this long.
@@ -116,6 +139,9 @@ func (s *Silences) probe(node ID, current *silence) {
 		s.mu.Lock()
 		if again = current.err != nil && time.Since(began) > silentPing/10 && time.Since(current.askedAt) < silenceMemory; !again {
 			delete(s.open, node)
+		}
+		if length := current.count(); current.err == nil && length > max(silenceStall, s.longestStall(node)/2) {
+			s.stalls[node] = stall{max(length, s.longestStall(node)), time.Now()}
 		}
 		s.mu.Unlock()
 	}

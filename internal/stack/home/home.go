@@ -23,6 +23,16 @@ const (
 	StartSkew = 5 * time.Second
 )
 
+// Stretch gives a node more time if it has lately stalled for so long and then answered, and a takeover would cost a boot.
+// A starved node's stalls have a long tail. A longer wait is of no use, as its connection is then closed.
+func Stretch(patience, stall time.Duration) time.Duration {
+	const stalls, longest = 8, 3 * time.Second
+	if patience < PatienceAsleep {
+		return patience
+	}
+	return max(patience, min(stalls*stall, longest))
+}
+
 // Want is what a search is for.
 type Want uint8
 

@@ -15,4 +15,7 @@ The drain of a slow disk was left as it is. It boots the stack on purpose, once 
 
 **Partly mended.** A home whose followers starve or stall, and from which nobody takes over, now [keeps its stacks](../../design/life-cycle.md#a-stall-is-a-phase). What is left is a home that is itself silent while requests come.
 
+A home that has stalled and then answered in the last 15 s now gets eight times that stall, up to the 3 s after which its connection is closed. Under quotas of 1 to 1.5% of a core for 20 s, stacks booted in 4 runs of 8, against 8 of 8 before.
+Those that stayed served next to nothing: 43% of the requests got a 503, against 19%. Such a home is also taken over up to 2 s later if it then pauses for good. `TestAHomeThatHasLatelyStalledAndAnsweredGetsMoreTime` shows both.
+
 **Test.** `load/starved_home_boots.py` in `test/known`, expected to fail. It gives the home about a thousandth of a core.
