@@ -108,13 +108,28 @@ func (m *Manager) awaitReadable(ctx context.Context, id app.ID) error {
 	if m.Active(id) {
 		return nil
 	}
+	select {
+	case got := <-m.reading.DoChan(string(id), func() (any, error) { return nil, m.tryReading(id) }):
+		return got.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// tryReading does not blame the disk for a lack of processors: the stack would boot while its images are on their way.
+func (m *Manager) tryReading(id app.ID) error {
+	ctx, cancel := wait.WithOwnTimeout(context.Background(), peekPatience, life.ErrStuck)
+	defer cancel()
 	read := make(chan struct{})
 	go func() {
 		state, _ := m.Peek(id)              // its errors are met again
 		m.Keeper.HasImages(id, state.State) // the answer is not needed yet, only that the disk gives one
 		close(read)
 	}()
-	return awaitBefore(ctx, read, time.Now().Add(peekPatience))
+	if wait.On(ctx, read) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 // awaitBefore fails with life.ErrStuck at the deadline.

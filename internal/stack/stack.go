@@ -18,6 +18,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
@@ -90,6 +91,7 @@ type Manager struct {
 	background sync.WaitGroup
 	silences   *peer.Silences
 	arrivals   *lru.Cache[uint64, time.Time] // of the requests that met a wake
+	reading    singleflight.Group            // see awaitReadable
 	withdrawn  withdrawals
 	lastID     atomic.Uint64 // of visits and orders
 	closing    atomic.Bool

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -92,8 +93,11 @@ func (s *session) clear(ctx context.Context, c life.Clear) error {
 }
 
 func (s *session) save(ctx context.Context, save life.Save) error {
+	if save.Hurried { // requests are held in any case, and a stop has time for few tries
+		ctx = capture.WithFreezeTimer(ctx, wait.WithOwnTimeout)
+	}
 	err := s.Save(ctx, save.Stop, save.Hurried)
-	if err != nil && save.Unasked && ctx.Err() == nil {
+	if err != nil && (save.Unasked || save.Hurried) && ctx.Err() == nil {
 		s.manager.Logger.Warn("stack could not be saved", "stack", s.ID, "error", err)
 	}
 	return err

@@ -21,8 +21,8 @@ type timerKey struct{}
 // FreezeTimer is like context.WithTimeoutCause.
 type FreezeTimer func(context.Context, time.Duration, error) (context.Context, context.CancelFunc)
 
-// WithFreezeTimer has timer count freezeTimeout in the freezes under the returned context. It is for tests,
-// which must tell a slow freeze from one that a busy machine has slowed.
+// WithFreezeTimer has timer count freezeTimeout in the freezes under the returned context. It is for callers
+// that must tell a slow freeze from one that a busy machine has slowed.
 func WithFreezeTimer(ctx context.Context, timer FreezeTimer) context.Context {
 	return context.WithValue(ctx, timerKey{}, timer)
 }

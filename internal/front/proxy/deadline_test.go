@@ -122,3 +122,23 @@ func TestARequestWaitsOutAPlannedHandOver(t *testing.T) {
 	require.Equal(t, "late", body)
 	require.EqualValues(t, 1, r.reached.Load())
 }
+
+// A starved replica answers only some questions in time, and the new home is slow at first.
+func TestARequestWaitsIfAHandOverWasLatelyReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, echo)
+	var tries atomic.Int64
+	r.locate = func(ctx context.Context) (stack.Answer, error) {
+		if tries.Add(1)%2 == 1 {
+			<-ctx.Done()
+			return stack.Answer{}, ctx.Err()
+		}
+		return stack.Answer{Node: homeID, Ready: true}, nil
+	}
+	for _, reported := range []bool{true, false} {
+		r.moving.Store(reported)
+		_, body := r.post("/", "late")
+		require.Equal(t, "late", body)
+		time.Sleep(600 * time.Millisecond) // until the home is no longer trusted
+	}
+}

@@ -46,7 +46,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	hold, cancel := x.hold(holdTime, p.lateness.recent())
 	defer cancel()
 	err := p.deliver(hold, x)
-	if err != nil && (x.metHandOver.Swap(false) || x.tooLateToRefuse()) {
+	if err != nil && (p.waitedForHandOver(x) || x.tooLateToRefuse()) {
 		err = p.insist(x, err)
 	}
 	for err != nil && x.metHandOver.Swap(false) && time.Since(x.began) < handOverTime {

@@ -13,6 +13,8 @@ const (
 	askHandOverAfter, askHandOverGap = 2 * time.Second, time.Second
 	// handOverTime outlasts an orderly stop.
 	handOverTime = 2 * time.Minute
+	// handOverMemory spans the questions that a starved replica leaves unanswered, and the new home's work on all that was held.
+	handOverMemory = 10 * time.Second
 )
 
 // watchHandOver sets x.metHandOver if that is why the request waits.
@@ -36,10 +38,20 @@ func (p *Proxy) handsOver(home *route.Home) bool {
 	does, _, _ := p.handOvers.Do(string(home.ID), func() (any, error) {
 		next := time.After(askHandOverGap)
 		does := p.opts.HandsOver(context.Background(), home.ID, home.Replicas)
-		if !does {
+		if does {
+			name, report := home.ID.Name(), new(time.Now())
+			p.handedOver.Store(name, report)
+			time.AfterFunc(handOverMemory, func() { p.handedOver.CompareAndDelete(name, report) })
+		} else {
 			<-next
 		}
 		return does, nil
 	})
 	return does == true
+}
+
+// waitedForHandOver reports whether a hand-over explains why the request's last hold has run out.
+func (p *Proxy) waitedForHandOver(x *exchange) bool {
+	_, lately := p.handedOver.Load(x.name)
+	return x.metHandOver.Swap(false) || lately && !x.overdue && x.queued+time.Since(x.began) >= askHandOverAfter
 }

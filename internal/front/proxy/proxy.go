@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -96,14 +97,15 @@ func AdmitTo(stacks *stack.Manager) func(context.Context, stack.Ask) (Pass, erro
 
 // Proxy is the entry for clients, and the home for other nodes' proxies.
 type Proxy struct {
-	opts      Options
-	lobby     *lobby
-	visitors  visitors
-	ports     int // for streams to one other node
-	lateness  lateness
-	homes     *upstream.Peers
-	entries   entries
-	handOvers singleflight.Group
+	opts       Options
+	lobby      *lobby
+	visitors   visitors
+	ports      int // for streams to one other node
+	lateness   lateness
+	homes      *upstream.Peers
+	entries    entries
+	handOvers  singleflight.Group
+	handedOver sync.Map // has the names of the apps that were lately said to be in a hand-over
 	// failureLog keeps an outage from flooding the log.
 	failureLog rate.Sometimes
 }
