@@ -213,7 +213,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [equal-disks-move-stack](bugs/open/equal-disks-move-stack.md) | C | A large import on disks that are all equally slow can have its stack stopped as after a crash. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | partly fixed |
@@ -477,6 +476,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, a built app silently stopped being built. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
+| [nameless-app-gets-no-fork](bugs/fixed/nameless-app-gets-no-fork.md) | B | A removed node that returned while an app lacked its name did not report the writes that only it had. | fixed |
 | [namesake-stands-in](bugs/fixed/namesake-stands-in.md) | B | A restore gave back an earlier app of the same name, in place of a damaged one | fixed |
 | [next-page-goes-back](bugs/fixed/next-page-goes-back.md) | B | A page that Next.js had refreshed went back to that of build time at each boot. | fixed |
 | [next-page-goes-back-elsewhere](bugs/fixed/next-page-goes-back-elsewhere.md) | B | A page that Next.js had refreshed went back at a restart, if its build was not in `.next`. | fixed |
@@ -670,6 +670,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [durable-boot-freezes-node](bugs/fixed/durable-boot-freezes-node.md) | C | The boot of a durable Redis could freeze its whole node until it was killed. | fixed |
 | [earlier-node-refuses-unclearly](bugs/fixed/earlier-node-refuses-unclearly.md) | C | What an earlier node could not do was refused without a word about upgrading. | fixed |
 | [earlier-redis-cannot-replay](bugs/fixed/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | fixed |
+| [equal-disks-move-stack](bugs/fixed/equal-disks-move-stack.md) | C | A large import on disks that are all equally slow can have its stack stopped as after a crash. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
 | [expiry-cut-short](bugs/fixed/expiry-cut-short.md) | C | An expired fork kept its name and domains, and answered 503. | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
