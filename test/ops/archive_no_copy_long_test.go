@@ -4,6 +4,7 @@ package ops
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -20,6 +21,31 @@ func TestAWholeRestoreBringsBackAnAppWhoseNodesWereAllRemoved(t *testing.T) {
 	c.Tidewell("domains", "add", "shop", "shop.example")
 	archiveWord(c, "first")
 	awaitDomains(c, 1)
+	loseNodesOfShop(t, c, archive)
+	c.Tidewell("restore-cluster")
+	require.Equal(t, "word-first", wordsOf(c, "shop"))
+	require.Contains(t, c.Tidewell("domains", "list", "shop"), "shop.example")
+}
+
+func TestAClusterThatHasLostAnAppDoesNotTakeItsForerunnersLineage(t *testing.T) {
+	t.Parallel()
+	old, archive := startArchiving(t, harness.Options{Nodes: 1})
+	archiveWord(old, "first")
+	old.Kill()
+	c := harness.Start(t, harness.Options{Nodes: 6, NodeFlags: []string{"--archive", archive, "--archive-key-file", keyFile(t, "right")}})
+	c.Tidewell("restore-cluster")
+	archiveWord(c, "second")
+	require.Contains(t, c.Tidewell("restore-cluster"), "restored earlier")
+	loseNodesOfShop(t, c, archive)
+	own := regexp.MustCompile(`own is (\S+)`).FindStringSubmatch(c.Refused("restore-cluster"))
+	require.NotNil(t, own)
+	c.Tidewell("restore-cluster", "--lineage", own[1])
+	require.Equal(t, "word-first word-second", wordsOf(c, "shop"))
+}
+
+func loseNodesOfShop(t *testing.T, c *harness.Cluster, archive string) {
+	lineages, err := os.ReadDir(archive)
+	require.NoError(t, err)
 	lost := c.Status("shop").Replicas
 	for _, n := range c.Nodes {
 		if slices.Contains(lost, n.Name) {
@@ -36,12 +62,7 @@ func TestAWholeRestoreBringsBackAnAppWhoseNodesWereAllRemoved(t *testing.T) {
 		if c.Command("recover", "--all", "--yes").Run() != nil {
 			return false
 		}
-		_, err := c.API(c.Live()).ListArchive(c.Context(), client.ArchiveSource{App: "shop"})
+		_, err := c.API(c.Live()).ListArchive(c.Context(), client.ArchiveSource{Lineage: lineages[0].Name(), App: "shop"})
 		return err == nil
 	})
-	lineages, err := os.ReadDir(archive)
-	require.NoError(t, err)
-	c.Tidewell("restore-cluster", "--lineage", lineages[0].Name())
-	require.Equal(t, "word-first", wordsOf(c, "shop"))
-	require.Contains(t, c.Tidewell("domains", "list", "shop"), "shop.example")
 }

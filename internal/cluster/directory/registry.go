@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
@@ -60,4 +61,18 @@ func (d *Directory) Expect(ctx context.Context, id group.ID, members group.Membe
 		}
 		return d.putApp(ctx, a, version)
 	})
+}
+
+// MayHaveLost reports whether a shard was ever recovered or made again, or an app's nodes have all been removed.
+func (d *Directory) MayHaveLost(ctx context.Context) (lost bool, _ error) {
+	var stranded atomic.Bool
+	err := d.SurveyApps(ctx, nil, func(a App) {
+		if !slices.ContainsFunc(a.Replicas, func(node peer.ID) bool { return !d.members.Removed(node) }) {
+			stranded.Store(true)
+		}
+	})
+	for shard := range Shard(Shards) { // each has just answered, so its place is known
+		lost = lost || group.SalvagedBetween(0, d.Announced(shard).Index)
+	}
+	return lost || stranded.Load(), err
 }

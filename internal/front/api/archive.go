@@ -48,7 +48,8 @@ func ReadRoster(ctx context.Context, dir *directory.Directory) (archive.Roster, 
 	return roster, retired, err
 }
 
-// openLineage finds the only one that has the app, or with no app the only other cluster's, unless the source names one.
+// openLineage finds the only one that has the app, or with no app the only one at all, unless the source names one.
+// The cluster's own is left out while it has lost nothing, so that a restore from another can be repeated.
 func (a *API) openLineage(ctx context.Context, source client.ArchiveSource) (archive.Lineage, error) {
 	store, err := a.OpenArchive(source.From)
 	if err != nil {
@@ -64,9 +65,13 @@ func (a *API) openLineage(ctx context.Context, source client.ArchiveSource) (arc
 	var names []string
 	for _, folder := range slices.DeleteFunc(folders, func(entry bucket.Entry) bool { return !entry.Written.IsZero() }) {
 		ids, err := archive.Lineage{Bucket: store, Name: folder.Name}.Stored(ctx)
+		var needed bool
+		if err == nil && folder.Name == own && source.App == "" && !source.OwnToo {
+			needed, err = a.Cluster.Directory.MayHaveLost(ctx)
+		}
 		if err != nil {
 			return archive.Lineage{}, err
-		} else if slices.ContainsFunc(ids, func(id app.ID) bool {
+		} else if needed || slices.ContainsFunc(ids, func(id app.ID) bool {
 			return archive.Matches(id, source.App) || source.App == "" && (folder.Name != own || source.OwnToo)
 		}) {
 			names = append(names, folder.Name)
@@ -78,7 +83,11 @@ func (a *API) openLineage(ctx context.Context, source client.ArchiveSource) (arc
 	case 1:
 		return archive.Lineage{Bucket: store, Name: names[0]}, nil
 	}
-	return archive.Lineage{}, failure(http.StatusConflict, "several clusters have written to the archive: give --lineage %s", strings.Join(names, " or "))
+	choice := strings.Join(names, " or ")
+	if slices.Contains(names, own) {
+		choice += "; this cluster's own is " + own
+	}
+	return archive.Lineage{}, failure(http.StatusConflict, "several clusters have written to the archive: give --lineage %s", choice)
 }
 
 func (a *API) readRoster(r *http.Request) (source client.ArchiveSource, lineage archive.Lineage, roster archive.Roster, err error) {
