@@ -193,10 +193,16 @@ func (s *scene) isHalfThere(host string) bool {
 	}
 	said, _ := s.Command("run", host, "--", "true").CombinedOutput()
 	s.t.Logf("%s refuses, and a command gets: %s", host, said)
-	return halfThere.Match(said)
+	if host == "tally" {
+		return halfGone.Match(said)
+	}
+	return halfMade.Match(said)
 }
 
-var halfThere = regexp.MustCompile(`destruction is recorded|does not hold the stack|no release|not been deployed|never been deployed|no app`)
+var (
+	halfMade = regexp.MustCompile(`the making of other was cut short|the app has no release yet`)
+	halfGone = regexp.MustCompile(`destruction is recorded|the data of tally is deleted`)
+)
 
 func (s *scene) served(host string, mayRefuse bool) (seen string) {
 	var last string

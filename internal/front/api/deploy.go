@@ -92,10 +92,12 @@ func (a *API) isUnbegun(ctx context.Context, entry directory.App) (bool, error) 
 	return a.Cluster.Groups.Unbegun(ctx, directory.GroupID(entry.ID), entry.Replicas)
 }
 
-// explainUnknown tells a reader, such as a repeated deploy, that a name with no log behind it is no app yet.
+// explainUnknown tells a caller, such as a repeated deploy, that a name with no log behind it is no app yet, or no longer.
 func (a *API) explainUnknown(r *http.Request, unknown error) error {
 	if entry, err := a.Cluster.Directory.Lookup(r.Context(), r.PathValue("name")); err == nil {
-		if unbegun, _ := a.isUnbegun(r.Context(), entry); unbegun {
+		if a.isDeleted(r, entry) {
+			return failure(http.StatusNotFound, "the data of %s is deleted, but not its name: `tidewell destroy` finishes that", entry.ID.Name())
+		} else if unbegun, _ := a.isUnbegun(r.Context(), entry); unbegun {
 			return failure(http.StatusNotFound, "the making of %s was cut short: deploy it again", entry.ID.Name())
 		}
 	}

@@ -30,19 +30,22 @@ func (a *API) noteIfDeleted(call *stackCall) (err error) {
 	if call.named, err = a.namedApp(call.Request); err != nil {
 		return err
 	}
-	entry := call.named.App
+	if a.isDeleted(call.Request, call.named.App) {
+		call.deleted, call.home = true, a.peers.Self()
+	}
+	return nil
+}
+
+func (a *API) isDeleted(r *http.Request, entry directory.App) bool {
 	var destroyed atomic.Bool
-	peer.FirstToAgree(call.Context(), entry.Replicas, summariesTimeout, func(ctx context.Context, node peer.ID) bool {
+	peer.FirstToAgree(r.Context(), entry.Replicas, summariesTimeout, func(ctx context.Context, node peer.ID) bool {
 		known, _ := peer.Call[fate](ctx, a.peers, node, fateCall, entry.ID) // silence proves nothing
 		if known.Destroyed {
 			destroyed.Store(true)
 		}
 		return known.Held || known.Destroyed
 	})
-	if destroyed.Load() && a.checkLost(call.Context(), entry, callerOf(call.Request)) == nil {
-		call.deleted, call.home = true, a.peers.Self()
-	}
-	return nil
+	return destroyed.Load() && a.checkLost(r.Context(), entry, callerOf(r)) == nil
 }
 
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {

@@ -92,7 +92,7 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 		}
 		if call.creates {
 			return explainRemoval(err)
-		} else if r.Method == http.MethodGet && errors.Is(err, stack.ErrUnknown) {
+		} else if r.Method != http.MethodDelete && errors.Is(err, stack.ErrUnknown) {
 			return a.explainUnknown(r, err)
 		}
 		return err
