@@ -245,5 +245,13 @@ func TestAForkLeavesItsOwnCeilingAndNotItsParents(t *testing.T) {
 	require.EqualValues(t, 3, cpusOfNewFork())
 	c.Deploy("preview", site, "--cpus", "2")
 	c.Tidewell("destroy", "preview", "--yes")
+	c.Deploy("shop", site, "--memory", "8G")
 	require.EqualValues(t, 2, cpusOfNewFork())
+
+	limited := client.New(c.Live().API, token)
+	defer limited.Close()
+	_, err := limited.Deploy(c.Context(), "preview", client.Change{MemoryBytes: new(int64(1 << 30))}, t.Output())
+	require.NoError(t, err)
+	_, err = limited.Deploy(c.Context(), "preview", client.Change{MemoryBytes: new(int64(8 << 30))}, t.Output())
+	require.ErrorContains(t, err, "ceiling")
 }

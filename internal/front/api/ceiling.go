@@ -80,11 +80,14 @@ func (a *API) editKeptCeiling(ctx context.Context, id app.ID, edit func(kept app
 	if err != nil {
 		return err
 	}
-	given := edit(kept)
-	return a.Cluster.Directory.KeepCeiling(ctx, id.Name(), entry.Tenure, app.Limits{
-		MemoryBytes: ifBelow(given.MemoryBytes, app.DefaultMemoryBytes), DiskBytes: ifBelow(given.DiskBytes, app.DefaultDiskBytes),
-		CPUs: given.CPUs, Processes: ifBelow(given.Processes, app.DefaultProcesses),
-	})
+	return a.Cluster.Directory.KeepCeiling(ctx, id.Name(), entry.Tenure, belowDefaults(edit(kept)))
+}
+
+func belowDefaults(ceiling app.Limits) app.Limits {
+	return app.Limits{
+		MemoryBytes: ifBelow(ceiling.MemoryBytes, app.DefaultMemoryBytes), DiskBytes: ifBelow(ceiling.DiskBytes, app.DefaultDiskBytes),
+		CPUs: ceiling.CPUs, Processes: ifBelow(ceiling.Processes, app.DefaultProcesses),
+	}
 }
 
 func ifBelow[T int | int64](value, bound T) T {

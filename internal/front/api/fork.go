@@ -129,7 +129,9 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	if err != nil {
 		return origin, first, err
 	}
-	lowerTo(&first, kept)
+	if lowerTo(&first, kept); call.limited { // the operator has raised only the parent's
+		first.Ceiling = belowDefaults(first.Ceiling)
+	}
 	defer a.Bundles.Hold(first.Bundle)()
 	replicas := a.Stacks.Replicas(call.id)
 	if _, err = a.Bundles.Ensure(ctx, first.Bundle, replicas); err == nil {
