@@ -116,6 +116,9 @@ func (s *Store) CopyTo(ctx context.Context, digest string, node peer.ID) error {
 // Replicate copies a bundle that this node has to the replicas, and returns once
 // a majority of them hold it durably. The other copies carry on.
 func (s *Store) Replicate(ctx context.Context, digest string, replicas []peer.ID) error {
+	if len(replicas) == 0 {
+		return errors.New("copy release to its replicas: this node no longer holds the stack")
+	}
 	results := make(chan error, len(replicas))
 	for _, node := range replicas {
 		go func() {
