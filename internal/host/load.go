@@ -75,6 +75,8 @@ type Backup struct {
 	KeepTimes func(archive io.Reader, unpack func(io.Reader) error) error
 	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
 	CheckSize func() error
+	// BeforeSwap, if set, keeps the old data once the app has stopped. The restore goes on if it fails.
+	BeforeSwap func(context.Context) error
 }
 
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.

@@ -56,6 +56,11 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 	if err := vacancy.evict(g.ctx, network); err != nil {
 		return false, err
 	}
+	if b.BeforeSwap != nil {
+		if err := b.BeforeSwap(g.ctx); err != nil {
+			fmt.Fprintf(b.Notes, "The point before this restore lacks what was written while it loaded: %v\n", err)
+		}
+	}
 	restore := rand.Text()
 	step := func(volume app.Part, name string) error {
 		if volume == app.Web && b.DataBytes == 0 {

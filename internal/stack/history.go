@@ -6,6 +6,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )
 
@@ -17,6 +18,11 @@ func (v Visit) StackID() app.ID { return v.user.ID }
 // Mark proposes a point.
 func (v Visit) Mark(ctx context.Context, cause app.Cause, label string) (epoch.PendingPoint, error) {
 	return v.user.Mark(ctx, cause, label)
+}
+
+// RenewPoint is that of the visit's epoch.
+func (v Visit) RenewPoint(ctx context.Context, earlier ledger.Point) (epoch.PendingPoint, error) {
+	return v.user.RenewPoint(ctx, earlier)
 }
 
 // PlanRewind is that of the visit's epoch.

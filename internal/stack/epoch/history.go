@@ -67,6 +67,19 @@ func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (Pendin
 	return e.proposePoint(cause, label)
 }
 
+// RenewPoint proposes a point of the present in place of an earlier one, and drops no other.
+func (e *Epoch) RenewPoint(ctx context.Context, earlier ledger.Point) (PendingPoint, error) {
+	if err := e.flushVolume(ctx, app.Web); err != nil {
+		return nil, err
+	}
+	edit, err := e.planEdit(earlier.Cause, earlier.Label)
+	if err != nil {
+		return nil, err
+	}
+	edit.Forget, edit.Squeeze = []uint64{earlier.ID}, ledger.Squeeze{}
+	return e.proposeEdit(edit), nil
+}
+
 func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error) {
 	edit, err := e.planEdit(cause, label)
 	if err != nil {
@@ -75,6 +88,10 @@ func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error
 	if cause == app.BeforeRewind {
 		edit.Forget, edit.Squeeze = nil, ledger.Squeeze{} // one of them may be where it goes
 	}
+	return e.proposeEdit(edit), nil
+}
+
+func (e *Epoch) proposeEdit(edit *ledger.Edit) PendingPoint {
 	var committed <-chan error
 	propose := func() {
 		edit.Add.UnixMS = e.now().UnixMilli()
@@ -90,7 +107,7 @@ func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error
 			return ledger.Point{}, err
 		}
 		return e.State().History.Made(edit.Add)
-	}, nil
+	}
 }
 
 // planEdit returns how the history is to change now, or nil. With a cause that includes a new point, unless the error says why not.

@@ -23,9 +23,13 @@ type Room struct {
 }
 
 // byWorth orders points by how late they go: by rank, and then the newest first.
+// The way back from the last restore counts as a rewind's, since it may hold all of both volumes.
 func byWorth(points []Point) []Point {
 	points = slices.Clone(points)
 	slices.Reverse(points)
+	if last := slices.IndexFunc(points, func(p Point) bool { return p.Cause == app.BeforeRestore }); last >= 0 {
+		points[last].Cause = app.BeforeRewind
+	}
 	slices.SortStableFunc(points, func(a, b Point) int { return cmp.Compare(b.Cause.Rank(), a.Cause.Rank()) })
 	return points
 }

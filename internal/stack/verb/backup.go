@@ -112,6 +112,7 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 	if err != nil {
 		return err
 	}
+	began := v.State().Applied
 	if err := markBefore(ctx, v, app.BeforeRestore, backup.Notes); err != nil {
 		return err
 	}
@@ -119,6 +120,7 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 	defer v.SetQuota(limit)
 	backup.Notes, backup.Flush = v.Gated(ctx, backup.Notes), v.Flush
 	backup.KeepTimes, backup.Static = keepingTimes(v), current.Static != ""
+	backup.BeforeSwap = func(ctx context.Context) error { return renewWayBack(ctx, v, began) }
 	backup.CheckSize = func() error {
 		const stagingBytes = 1 << 20 // for the restore's own files, beside those of a full volume
 		after, err := usedBytes(v)
@@ -130,6 +132,20 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 		return err
 	}
 	return instance.LoadBackup(ctx, backup)
+}
+
+// renewWayBack adds to the restore's point, if it has one, what was written while it loaded.
+func renewWayBack(ctx context.Context, v stack.Visit, began uint64) error {
+	for _, p := range v.State().History.Points {
+		if p.Cause == app.BeforeRestore && p.ID > began {
+			await, err := v.RenewPoint(ctx, p)
+			if err == nil {
+				_, err = await()
+			}
+			return err
+		}
+	}
+	return nil
 }
 
 func usedBytes(v stack.Visit) (map[app.Part]int64, error) {

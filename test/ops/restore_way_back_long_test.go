@@ -1,0 +1,44 @@
+//go:build long
+
+package ops
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/user/client"
+	"tidewell/test/harness"
+)
+
+func TestTheWayBackFromARestoreHasWhatWasWrittenWhileItLoaded(t *testing.T) {
+	t.Parallel()
+	c, saved := harness.Start(t, harness.Options{Nodes: 1, Faults: true}), harness.TempDir(t)+"/saved"
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT"}), "--disk", "200M")
+	c.SQL("shop", "CREATE TABLE t (v text)")
+	c.Tidewell("run", "shop", "touch", "/data/word-saved")
+	c.Tidewell("backup", "shop", saved)
+	c.SQL("shop", "INSERT INTO t SELECT repeat(md5(g::text), 9) FROM generate_series(1, 200000) g; CHECKPOINT")
+	c.Tidewell("run", "shop", "sh", "-c", "rm /data/word-saved; yes | head -c 130M >/data/large") // together over --disk
+
+	staged, restore := c.Arm(c.Nodes[0], "restore.staged", "wait"), c.Command("restore", "shop", saved, "--yes")
+	require.NoError(t, restore.Start())
+	c.Eventually("the backup is loaded", staged.Fired)
+	c.SQL("shop", "INSERT INTO t VALUES ('late')")
+	c.Tidewell("run", "shop", "touch", "/data/word-late")
+	staged.Release()
+	require.NoError(t, restore.Wait())
+	c.Sleep("shop")
+
+	history, err := c.API(c.Live()).History(c.Context(), "shop")
+	require.NoError(t, err)
+	back := slices.DeleteFunc(history.Points, func(p client.Point) bool { return p.Cause != app.BeforeRestore })
+	require.Len(t, back, 1)
+	c.Tidewell("rewind", "shop", "--to", fmt.Sprint(back[0].ID), "--yes")
+	c.SQL("shop", "INSERT INTO t VALUES ('after')")
+	require.Equal(t, "200002", c.SQL("shop", "SELECT count(*) FROM t"))
+	require.Equal(t, "word-late", wordsOf(c, "shop"))
+}
