@@ -43,6 +43,27 @@ func TestAClusterThatHasLostAnAppDoesNotTakeItsForerunnersLineage(t *testing.T) 
 	require.Equal(t, "word-first word-second", wordsOf(c, "shop"))
 }
 
+func TestAnAppThatWasRestoredTwiceStaysDestroyed(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{Nodes: 9})
+	for i, word := range []string{"first", "second"} {
+		archiveWord(c, word)
+		c.Tidewell("domains", "add", "shop", word+".example")
+		awaitDomains(c, i+1)
+		loseNodesOfShop(t, c, archive)
+		c.Tidewell("restore-cluster", "--app", "shop")
+	}
+	c.Tidewell("destroy", "shop", "--yes")
+	c.Deploy("blog", harness.Folder(t, map[string]string{"index.html": "hello"}))
+	c.Tidewell("domains", "add", "blog", "blog.example")
+	var listing client.ArchiveListing
+	c.Eventually("a later roster is archived", func() bool {
+		listing, _ = c.API(c.Live()).ListArchive(c.Context(), client.ArchiveSource{OwnToo: true})
+		return len(listing.Apps) > 0 && slices.Contains(listing.Apps[0].Domains, "blog.example")
+	})
+	require.Len(t, listing.Apps, 1)
+}
+
 func loseNodesOfShop(t *testing.T, c *harness.Cluster, archive string) {
 	lineages, err := os.ReadDir(archive)
 	require.NoError(t, err)

@@ -29,9 +29,15 @@ import (
 func ReadRoster(ctx context.Context, dir *directory.Directory) (archive.Roster, directory.Retirements, error) {
 	var gaps directory.Gaps
 	tokens, unread, err := token.Store{Directory: dir}.Export(ctx, &gaps)
-	roster := archive.Roster{Apps: map[app.ID]bool{}, Domains: map[string]app.ID{}, Tokens: tokens}
+	roster := archive.Roster{Apps: map[app.ID]bool{}, Domains: map[string]app.ID{}, Tokens: tokens, RestoredFrom: map[app.ID]app.ID{}}
 	err = cmp.Or(err,
 		dir.SurveyApps(ctx, &gaps, func(entry directory.App) { roster.Apps[entry.ID] = true }),
+		dir.Survey(ctx, originKey(""), &gaps, func(entry directory.Entry) error {
+			if origin := app.ID(entry.Value); origin != unfinished {
+				roster.RestoredFrom[app.ID(strings.TrimPrefix(entry.Key, originKey("")))] = origin
+			}
+			return nil
+		}),
 		dir.Survey(ctx, route.DomainKey(""), &gaps, func(entry directory.Entry) error {
 			roster.Domains[strings.TrimPrefix(entry.Key, route.DomainKey(""))] = app.ID(entry.Value)
 			return nil
@@ -158,7 +164,10 @@ func (a *API) retireOrigin(ctx context.Context, id app.ID) error {
 	if err != nil || origin == unfinished || origin.Name() != id.Name() {
 		return err
 	}
-	return a.Cluster.Directory.RetireOrigin(ctx, origin)
+	if err := a.Cluster.Directory.RetireOrigin(ctx, origin); err != nil {
+		return err
+	}
+	return a.retireOrigin(ctx, origin) // that may have come from a restore too
 }
 
 // originKey holds the archived stack that one was restored from, so that its domains and tokens go to no other of that name.
@@ -170,6 +179,21 @@ func (a *API) originOf(ctx context.Context, id app.ID) (app.ID, error) {
 		return "", nil
 	}
 	return app.ID(entry.Value), err
+}
+
+// recallOrigins puts back those of a lost stack, which may have gone with a shard. A roster that is lost keeps no app out.
+func (a *API) recallOrigins(ctx context.Context, lineage archive.Lineage, id app.ID) error {
+	if own, err := archive.OwnLineage(ctx, a.Cluster.Directory); err != nil || own != lineage.Name {
+		return err
+	}
+	roster, err := lineage.Roster(ctx)
+	if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
+		return nil
+	}
+	for ; err == nil && roster.RestoredFrom[id] != ""; id = roster.RestoredFrom[id] {
+		_, err = a.Cluster.Directory.Put(ctx, originKey(id), []byte(roster.RestoredFrom[id]), directory.AnyVersion)
+	}
+	return err
 }
 
 // unfinished is a stack's origin while its volumes are being filled.
@@ -228,6 +252,9 @@ func (a *API) fillFromArchive(call stackCall) (point client.Point, _ error) {
 		return point, nil
 	}
 	lineage, err := a.openLineage(ctx, asked.ArchiveSource)
+	if err == nil {
+		err = a.recallOrigins(ctx, lineage, asked.ID)
+	}
 	if err != nil {
 		return point, err
 	}

@@ -42,6 +42,8 @@ type Roster struct {
 	LostTokens []string        `cbor:"8,keyasint,omitempty" level:"6,optional"`
 	// Origins count as Destroyed only because a copy was, so they may get their names back.
 	Origins map[app.ID]bool `cbor:"9,keyasint,omitempty" level:"6,optional"`
+	// RestoredFrom has the origin of each stack that a restore has made, unless that stack is destroyed.
+	RestoredFrom map[app.ID]app.ID `cbor:"10,keyasint,omitempty" level:"6,optional"`
 	// Unread is nil if the whole directory has answered.
 	Unread *Unread `cbor:"-"`
 }
@@ -104,6 +106,11 @@ func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
 			}
 		}
 	}
+	origins := map[app.ID]app.ID{}
+	maps.Copy(origins, last.RestoredFrom)
+	maps.Copy(origins, r.RestoredFrom)
+	maps.DeleteFunc(origins, func(id, _ app.ID) bool { return r.Destroyed[id] })
+	r.RestoredFrom = origins
 	for host, id := range last.Domains {
 		key, holder := route.DomainKey(host), r.Domains[host]
 		isFree := holder == "" || r.Destroyed[holder] && !r.Destroyed[id]

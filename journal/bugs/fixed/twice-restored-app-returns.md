@@ -1,0 +1,13 @@
+# An app that was lost and restored twice came back after its `destroy`, with its oldest data.
+
+Status: fixed. Rank B.
+
+**Found by** the tester of the operator's tools, a model, at `004b184f`.
+
+**Cause.** `destroy` noted the end of the stack that the app was restored from, but not of the one that that was restored from. The archive still had it as lost.
+
+**Fix.** It follows the origins to the first. The loss that takes an app can take the shard with its origin too, so the roster keeps the origins, and a restore puts them back.
+
+**Cost.** A restore from the cluster's own lineage reads the roster once for each app.
+
+**Test.** `TestAnAppThatWasRestoredTwiceStaysDestroyed`, with the tag `long`.
