@@ -4,12 +4,14 @@ package ops
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
@@ -41,4 +43,21 @@ func TestTheWayBackFromARestoreHasWhatWasWrittenWhileItLoaded(t *testing.T) {
 	c.SQL("shop", "INSERT INTO t VALUES ('after')")
 	require.Equal(t, "200002", c.SQL("shop", "SELECT count(*) FROM t"))
 	require.Equal(t, "word-late", wordsOf(c, "shop"))
+}
+
+func TestARestoreOfManyFilesRefusesNoRequest(t *testing.T) {
+	t.Parallel()
+	c, saved := harness.Start(t, harness.Options{Nodes: 1}), harness.TempDir(t)+"/saved"
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT"}))
+	c.Tidewell("run", "shop", "sh", "-c", "cd /data; seq 20000 | xargs touch")
+	c.Tidewell("backup", "shop", saved)
+	ended, refused := make(chan error, 1), 0
+	go func() { ended <- c.Command("restore", "shop", saved, "--yes").Run() }()
+	for len(ended) == 0 {
+		if c.Get(c.Live(), "shop", "/").Status != http.StatusOK {
+			refused++
+		}
+	}
+	require.NoError(t, <-ended)
+	known.Race(t, "many-files-slow-swap", func(t known.T) { require.Zero(t, refused) })
 }

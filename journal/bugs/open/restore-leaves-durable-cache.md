@@ -9,5 +9,6 @@ Status: open. Rank B.
 **Cause.** A restore keeps a durable Redis, since its jobs are confirmed data that no backup has.
 
 **Not attempted.** Emptying it would lose the jobs. Deleting the keys that expire would take a queue's locks too, and miss values that are cached for good. A backup would have to hold Redis as of the dump.
+No rule can do without that. Two apps may both have run `SET k 1 EX 3600`, one to cache a row and one to note that it has sent a mail. Their Redis and their backups are the same, but the first needs the key gone, and the second is promised that it stays.
 
 **Test.** The last assertion of `TestARestoreKeepsADurableRedis` in `test/ops` is expected to fail.
