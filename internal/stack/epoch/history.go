@@ -226,7 +226,7 @@ func (e *Epoch) dropRestingPoints(store *volume.Store) {
 		return
 	}
 	if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
-		<-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
+		_ = <-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
 	}
 	_ = store.Sweep()
 }
