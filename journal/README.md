@@ -221,6 +221,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
+| [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
@@ -323,6 +324,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
+| [restore-loses-way-back](bugs/fixed/restore-loses-way-back.md) | A | A restore could drop its own way back and every mark, and that point lacked what was written during the load. | fixed |
+| [restore-takes-former-lineage](bugs/fixed/restore-takes-former-lineage.md) | A | After a partial loss, `restore-cluster` brought back a former cluster's data, and tokens that had been revoked since. | fixed |
 | [restored-token-covers-next-owner](bugs/fixed/restored-token-covers-next-owner.md) | A | A restored token covered the next owner of a destroyed app's name. | fixed |
 | [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
@@ -534,6 +537,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tmp-library-swapped](bugs/fixed/tmp-library-swapped.md) | B | After a wake, `dlopen` of a library in `/tmp` could return another one. | fixed |
 | [tunnel-drops-unread-input](bugs/fixed/tunnel-drops-unread-input.md) | B | A client that writes much into a tunnel and closes without reading loses a part of its input, as it does with no tunnel. | closed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
+| [twice-restored-app-returns](bugs/fixed/twice-restored-app-returns.md) | B | An app that was lost and restored twice came back after its `destroy`, with its oldest data. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
 | [undo-takes-cache-back](bugs/fixed/undo-takes-cache-back.md) | B | After an undone rewind, a durable cache served older values than clients had seen. | fixed |
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
@@ -677,6 +681,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
+| [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [full-data-does-not-restore](bugs/fixed/full-data-does-not-restore.md) | C | The backup of a full `/data` could not be restored under the same limit. | fixed |
@@ -686,6 +691,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
 | [h2-no-content-has-length](bugs/fixed/h2-no-content-has-length.md) | C | Over HTTP/2, a 204 with a `Content-Length` failed at the app's home. | fixed |
 | [h2-tail-is-cut](bugs/fixed/h2-tail-is-cut.md) | C | An HTTP/2 client that needed over two minutes to read what was already in its own socket could fail before the end of a download. | fixed |
+| [half-there-app-asks-to-retry](bugs/fixed/half-there-app-asks-to-retry.md) | C | A command for a half-made or half-destroyed app said that the node does not hold the stack, and to try again. | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
