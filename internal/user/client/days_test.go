@@ -20,7 +20,9 @@ func TestSundayIsAlsoTheSeventhDay(t *testing.T) {
 
 func TestDaysThatCronsReadInTwoWaysAreRefused(t *testing.T) {
 	check := func(days string) error {
-		_, err := Change{Schedules: &[]app.Schedule{{Cron: "0 3 " + days, Path: "/"}}}.Apply(app.Release{Bundle: "files"})
+		change := Change{Schedules: &[]app.Schedule{{Cron: "0 3 " + days, Path: "/"}}}
+		require.NoError(t, change.Check())
+		_, err := change.Apply(app.Release{Bundle: "files"})
 		return err
 	}
 	for _, days := range []string{"*/2 * 1", "1-7 * */7", "*/100,1-7 * mon", "*/2 * */2", "*/2 * 7"} {
