@@ -9,17 +9,20 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 )
 
 // The system's PHP leaves old sessions to cron, which no stack runs. An app's own lifetime
-// for them is not known, so the latest keptSessions outlast PHP's default.
+// for them is not known, so those with data stay until /tmp is almost out of inodes.
 const (
-	keptSessions    = 1000
-	sessionLifetime = 24 * time.Minute
-	sessionSweepGap = time.Minute
-	maxTempNames    = 1 << 16
+	emptySessionsKept = 1000
+	mostSessions      = 60_000
+	sessionLifetime   = 24 * time.Minute
+	sessionSweepGap   = time.Minute
+	maxTempNames      = 1 << 16
 )
 
 var sessionName = regexp.MustCompile(`^sess_([0-9a-v]{26}|[0-9a-f]{32})$`)
@@ -49,14 +52,14 @@ func (in *Instance) sweepSessions() {
 	}
 	temp, err := web.cell.OpenDir(sandbox.TempDir)
 	if err == nil {
-		err = errors.Join(removeOldSessions(temp), temp.Close())
+		err = errors.Join(removeOldSessions(temp, emptySessionsKept, mostSessions), temp.Close())
 	}
 	if err != nil {
 		in.host.opts.Logger.Debug("old PHP sessions are left for the next sweep", "stack", in.spec.ID, "error", err)
 	}
 }
 
-func removeOldSessions(temp *os.Root) error {
+func removeOldSessions(temp *os.Root, emptyKept, most int) error {
 	dir, err := temp.Open(".")
 	if err != nil {
 		return err
@@ -76,13 +79,34 @@ func removeOldSessions(temp *os.Root) error {
 		}
 	}
 	slices.SortFunc(sessions, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
-	for _, old := range sessions[min(keptSessions, len(sessions)):] {
-		if info, err := temp.Lstat(old.Name()); err != nil || time.Since(info.ModTime()) < sessionLifetime { // it may have been used since
-			continue
+	empty, kept := 0, 0
+	for _, session := range sessions {
+		if session.Size() == 0 {
+			empty++
 		}
-		if err := temp.Remove(old.Name()); err != nil {
+		if kept < most && (session.Size() > 0 || empty <= emptyKept) || time.Since(session.ModTime()) < sessionLifetime {
+			kept++
+		} else if err := removeUnlessUsed(temp, session); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeUnlessUsed takes the lock that PHP holds during a request, at whose end it dates the session.
+func removeUnlessUsed(temp *os.Root, listed fs.FileInfo) error {
+	file, err := temp.OpenFile(listed.Name(), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if present, err := file.Stat(); err != nil || !present.ModTime().Equal(listed.ModTime()) {
+		return err
+	}
+	return temp.Remove(listed.Name())
 }
