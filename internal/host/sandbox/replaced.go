@@ -42,7 +42,7 @@ func (b *Box) coverIn(c *Cell, held []string) error {
 		if path == optDir && c.viewAt(path).opts != b.factory.shared.opts.Load() {
 			stale = append(stale, path)
 		} else if !within(path, stale...) && c.viewAt(path).isStale(path) {
-			if _, err := os.Lstat(path); err == nil { // one that was only removed stays
+			if info, err := os.Lstat(path); err == nil && info.Mode().Type() != os.ModeSocket { // one that was only removed stays; see also followSockets
 				stale, c.heldReplaced = append(stale, path), true
 			}
 		}

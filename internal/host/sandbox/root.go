@@ -157,6 +157,8 @@ func (r *root) showShared(shared, hidden []string, links map[string]string) {
 		if !within(dir, shown...) {
 			r.share(dir)
 			shown = append(shown, dir)
+		} else if info, err := os.Lstat(r.dir + dir); err == nil && info.Mode().Type() == fs.ModeSocket { // no connection passes its folder's overlay
+			r.bind(dir, dir, readOnly)
 		}
 	}
 	for link, target := range repeated(links, shown) {

@@ -16,11 +16,15 @@ func TestAnAwakeAppReachesASharedSocketThatWasMadeAnew(t *testing.T) {
 	if !sandboxtest.HasOwnFolders(t, optDir) {
 		return
 	}
-	const path = "/opt/agent/socket"
 	require.NoError(t, os.Mkdir("/opt/agent", 0o755))
+	requireFollowed(t, "/opt/agent/socket")
+	requireFollowed(t, "/opt/agent/beside-its-folder", "/opt/agent")
+}
+
+func requireFollowed(t *testing.T, path string, alsoShared ...string) {
 	server, err := net.Listen("unix", path)
 	require.NoError(t, err)
-	box, cell := appCell(t, path)
+	box, cell := appCell(t, append(alsoShared, path)...)
 	cells := map[*Box]*Cell{box: cell}
 	for range 3 {
 		require.NoError(t, server.Close())
