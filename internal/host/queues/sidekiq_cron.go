@@ -1,7 +1,10 @@
 package queues
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,11 +13,7 @@ import (
 	"tidewell/internal/app"
 )
 
-const (
-	maxRules, maxRuleBytes = 1000, 500
-	// neglectedRest is how long a rule gets no wake after running workers have let its time pass. Rules outlast the gem.
-	neglectedRest = 30 * time.Minute
-)
+const maxRules, maxRuleBytes = 1000, 500
 
 var ruleParser = cron.NewParser(cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.Descriptor)
 
@@ -53,17 +52,10 @@ func (c cronRule) next(workers Workers, now time.Time) time.Time {
 	if err != nil {
 		enqueued, _ = time.Parse("2006-01-02 15:04:05 UTC", c.Enqueued) // as a boot writes it back, or else it never was
 	}
-	firstAfter := func(from time.Time) time.Time {
-		if enqueued.After(from) {
-			from = enqueued
-		}
-		return schedule.Next(from)
+	if tooOld := now.Add(-abandonedAfter); enqueued.Before(tooOld) {
+		return schedule.Next(tooOld)
 	}
-	tooOld := now.Add(-abandonedAfter)
-	if firstAfter(workers.Since).Before(tooOld) {
-		return firstAfter(now.Add(neglectedRest))
-	}
-	return firstAfter(tooOld)
+	return schedule.Next(enqueued)
 }
 
 // parseRule reads five or six fields, and then perhaps a zone. It returns nil for the rest of the gem's dialect.
@@ -72,19 +64,59 @@ func parseRule(rule, zone string) *cron.SpecSchedule {
 	if len(fields) == 0 || len(rule) > maxRuleBytes || strings.Contains(rule, "=") { // the parser panics at a lone TZ=
 		return nil
 	}
-	location, err := time.LoadLocation(fields[len(fields)-1])
-	if err == nil {
+	named := parseZone(fields[len(fields)-1])
+	if named != nil {
 		fields = fields[:len(fields)-1]
-	} else if location, err = time.LoadLocation(zone); err != nil {
-		return nil
 	}
-	seconds := max(len(fields)-5, 0)
-	fields = append(fields[:seconds], app.WithSundayAsZero(strings.Join(fields[seconds:], " ")))
+	if len(fields) == 5 {
+		fields = slices.Insert(fields, 0, "0")
+	}
+	if len(fields) == len(fieldBounds) {
+		fields = append(fields[:1], strings.Fields(app.WithSundayAsZero(strings.Join(fields[1:], " ")))...)
+		for i, field := range fields {
+			fields[i] = plainField(i, field)
+		}
+	}
 	parsed, _ := ruleParser.Parse(strings.Join(fields, " "))
 	schedule, ok := parsed.(*cron.SpecSchedule)
 	if !ok || min(schedule.Second, schedule.Minute, schedule.Hour) == 0 { // an empty list would be searched for years ahead
 		return nil
 	}
-	schedule.Location = location
+	schedule.Location = cmp.Or(named, parseZone(strings.TrimPrefix(zone, ":")), time.UTC)
 	return schedule
+}
+
+// parseZone takes a name or an offset. It returns nil for anything else.
+func parseZone(text string) *time.Location {
+	if at, err := time.Parse("-0700", strings.Replace(text, ":", "", 1)); err == nil {
+		_, offset := at.Zone()
+		return time.FixedZone(text, offset)
+	}
+	location, _ := time.LoadLocation(text)
+	return location
+}
+
+const hourField = 2
+
+var fieldBounds = [...][2]int{{0, 59}, {0, 59}, {0, 23}, {1, 31}, {1, 12}, {0, 6}}
+
+// plainField rewrites a bare step, the hour 24 and a range that wraps. That loses its step, which only adds wakes.
+func plainField(place int, field string) string {
+	items := strings.Split(field, ",")
+	for i, item := range items {
+		alone := slices.Repeat([]string{"*"}, len(fieldBounds))
+		alone[place] = item
+		if _, err := ruleParser.Parse(strings.Join(alone, " ")); err == nil {
+			continue
+		}
+		span, _, _ := strings.Cut(item, "/")
+		if place == hourField {
+			span = strings.ReplaceAll(span, "24", "0")
+		}
+		if from, to, isRange := strings.Cut(span, "-"); isRange {
+			span = fmt.Sprintf("%s-%d,%d-%s", from, fieldBounds[place][1], fieldBounds[place][0], to)
+		}
+		items[i] = cmp.Or(span, "*"+item)
+	}
+	return strings.Join(items, ",")
 }

@@ -19,6 +19,11 @@ func TestARuleOfSidekiqCronIsRead(t *testing.T) {
 	for rule, hours := range map[string]time.Duration{"0 3 * * *": 15, "0 0 3 * * 7": 15, "@daily": 12, "0 3 * * mon": 39, "0 3 * * * Europe/Berlin": 13} {
 		require.Equal(t, hours*time.Hour, next(rule, "").Sub(saturdayNoon), rule)
 	}
+	for rule, hours := range map[string]time.Duration{
+		"0 22-6 * * *": 10, "0 3 * * fri-mon": 15, "0 3 * 11-6 *": 15, "0 /6 * * *": 6, "0 24 * * *": 12, "0 3 * * * +09:00": 6, "0 3 * * * -0100": 16,
+	} {
+		require.Equal(t, hours*time.Hour, next(rule, ":/etc/localtime").Sub(saturdayNoon), rule)
+	}
 	require.Equal(t, 6*time.Hour, next("0 3 * * *", "Asia/Tokyo").Sub(saturdayNoon))
 	for _, rule := range []string{"", "UTC", "TZ=UTC", ", * * * * *", "0 0 30 2 *", "@every 1s", "0 3 * * * ../etc"} {
 		require.Zero(t, next(rule, ""), rule)
@@ -36,5 +41,5 @@ func TestARuleOfSidekiqCronIsDueUntilItIsEnqueued(t *testing.T) {
 	require.Equal(t, 5*time.Minute, next("2030-06-15 12:00:20 +0000", 40*time.Second))
 	require.Equal(t, 5*time.Minute, next("2030-06-15 12:00:20 UTC", 40*time.Second))
 	require.Equal(t, 5*time.Minute, next("", 70*time.Second), "the gem gives up after a minute")
-	require.Equal(t, 40*time.Minute, next("", 7*time.Minute), "nothing serves the rule")
+	require.Equal(t, 10*time.Minute, next("", 7*time.Minute), "a missed time costs no later one")
 }

@@ -7,9 +7,11 @@ Status: partly fixed. Rank C.
 **Cause.** sidekiq-cron stores its rules, not its next time. Behind a proxy, another worker that waits on a list [passes for an idle thread](../fixed/sidekiq-job-hidden.md) until the next heartbeat.
 
 **Fixed** for rules of five or six plain fields. The stack wakes when one is due, and stays up until the gem has enqueued it, or has given up after its minute.
-Rules stay in Redis when the gem is removed, so one that running workers let pass gets no wake for 30 minutes. We ran the gem's 1.8, and only read its 2.
+We ran the gem's 1.8, and only read its 2.
 
-**Cost.** An app with a rule for every minute hardly sleeps.
+**What failed.** Rules stay in Redis when the gem is removed, so we rested one that had missed a time. A tester showed that a new rule or a pause then cost 30 minutes of runs. The guess is gone.
+
+**Cost.** An app with a rule for every minute hardly sleeps. A rule whose gem is gone wakes its app until it is deleted.
 
 **What remains.** English, Fugit's `L` and `#`, and the gem's own namespaces are not read. Rails' `config.time_zone` is not in Redis, so a rule that names no zone is read in `TZ`.
 Staying awake for a rule that is not understood would end the sleep of apps that use `wake-at` for it. An `awake-until` file serves behind a proxy.
