@@ -34,6 +34,9 @@ type changeRequest struct {
 func (r *Repairer) run(id group.ID, j job) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, jobTimeout)
 	defer cancel()
+	if j.askMovers {
+		return r.confirmNoMover(ctx, id, j.members)
+	}
 	defer func() {
 		if _, isStack := directory.StackOf(id); isStack && (j.seek || err != nil) {
 			_ = r.dropIfDestroyed(ctx, id) // the job comes up again

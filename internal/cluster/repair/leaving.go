@@ -27,13 +27,16 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		if v.isLopsided() || !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
 			instead = v.surplus(s.self).ID
 		}
-		if slices.Contains(members.Voters, n.successor) {
-			return leave("finish a move", n.successor), 0
+		if successor := s.successorAmong(id, members); successor != 0 {
+			return leave("finish a move", successor), 0
 		}
 		if v.surplus(0).ID != s.self {
 			return job{}, 0
 		}
-		if !s.node.Draining {
+		if !s.node.Draining && n.moverless != members.Index {
+			if time.Since(n.askedMovers) >= s.ticks(standInTicks) {
+				return job{why: "ask whose move it is", askMovers: true}, quietTicks
+			}
 			waitTicks = surplusTicks
 		}
 		others := without(v.kept, s.self)

@@ -89,7 +89,7 @@ const (
 	quietTicks      = 5   // without news of nodes before shards move
 	maxWaitTicks    = 60  // after which they move anyway
 	standInTicks    = 10  // that each voter leaves to those before it
-	surplusTicks    = 600 // that a move may take before others finish it
+	surplusTicks    = 600 // that a move may take before others finish it, unless its mover has forgotten it
 	unevenTicks     = 30  // that load must be uneven before replicas move
 	seekTicks       = 15  // between a stranded replica's looks at the directory
 	maxBackoffTicks = 30
@@ -110,6 +110,7 @@ type Repairer struct {
 	making     atomic.Pointer[directory.Shard] // by the holder of refounding
 	board      forkBoard
 	risks      atomic.Pointer[Risks]
+	successors sync.Map // group.ID to peer.ID, for this node's own moves in progress
 
 	// The rest belongs to the loop.
 	notes               map[group.ID]*note
@@ -139,7 +140,8 @@ type note struct {
 	sought      time.Time // when it last looked for its members
 	notBefore   time.Time
 	listed      uint64                // index of the membership that the directory is known to have
-	successor   peer.ID               // of this node's own move in progress
+	askedMovers time.Time             // when it last asked whose move has left a surplus voter
+	moverless   uint64                // index of the membership for which the answer was nobody's
 	passedOver  map[peer.ID]time.Time // nodes that could not take a replica, and until when
 }
 
@@ -175,6 +177,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
 	peer.Handle(opts.Members.Peers, crampsCall, r.serveCramps)
 	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)
+	peer.Handle(opts.Members.Peers, notMovingCall, r.serveNotMoving)
 	r.startForks()
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)
@@ -243,7 +246,7 @@ func (r *Repairer) launch(id group.ID, j job) {
 	r.running[isShard]++
 	n.busy = true
 	if j.leave {
-		n.successor = j.Fresh
+		r.successors.Store(id, j.Fresh)
 	}
 	r.loops.Go(func() {
 		began := time.Now()
@@ -267,11 +270,18 @@ func (r *Repairer) finish(o outcome) {
 		n.sought = time.Now()
 		return
 	}
+	if o.job.askMovers {
+		if n.askedMovers = time.Now(); o.err == nil {
+			n.moverless = o.job.members.Index
+		}
+		return
+	}
 	if prompt := o.took < r.ticks(promptTicks); isShard && (o.err == nil || !prompt) {
 		r.shardJobs.adapt(prompt)
 	}
 	if o.err == nil {
-		n.failures, n.successor, n.amissSince = 0, 0, time.Time{}
+		r.successors.Delete(o.group)
+		n.failures, n.amissSince = 0, time.Time{}
 		n.listed = max(n.listed, o.job.members.Index)
 		return
 	}

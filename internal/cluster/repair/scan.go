@@ -27,8 +27,9 @@ type job struct {
 	why     string
 	members group.Members // what it was planned for
 	change
-	seek  bool // this node asks the directory for the members
-	leave bool // this node hands over, then drops its own replica
+	seek      bool // this node asks the directory for the members
+	askMovers bool // this node asks whether a surplus voter is still anyone's move
+	leave     bool // this node hands over, then drops its own replica
 	// instead, if set, is the voter to drop should the stack be in use here.
 	instead peer.ID
 	use     Use // of the replica that leaves, if another could go instead
@@ -108,6 +109,11 @@ func (r *Repairer) scan() {
 	maps.DeleteFunc(r.unlisted, func(id peer.ID, _ time.Time) bool { return r.isUp(id) })
 	held := r.Groups.List()
 	maps.DeleteFunc(r.notes, func(id group.ID, n *note) bool { return !n.busy && !r.Groups.Holds(id) })
+	for id := range r.successors.Range {
+		if r.notes[id.(group.ID)] == nil {
+			r.successors.Delete(id)
+		}
+	}
 	due := map[bool][]dueJob{} // by whether the group is a shard
 	for _, i := range rand.Perm(len(held)) {
 		if d := s.visit(held[i]); d.why != "" {
