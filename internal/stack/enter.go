@@ -63,6 +63,11 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 		return nil, reply{}, ErrHealthy
 	}
 	if got, err := m.offerBeforeBoot(ctx, ask, state); refusalOf(err) == 0 {
+		if got.Newer != nil && got.Newer.Owner == m.self { // an epoch of its own is news to it, and the search will lead back here
+			if err := m.fitToLog(ask.ID); err != nil {
+				return nil, reply{}, declined(err)
+			}
+		}
 		return nil, got, err
 	}
 	if ask.Wake == "" {

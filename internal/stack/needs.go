@@ -24,9 +24,18 @@ func (m *Manager) Needs(id app.ID) (ledger.Needs, error) {
 	if err != nil {
 		return ledger.Needs{}, fmt.Errorf("read the state of %s: %w", id, err)
 	} else if state.Applied < leastApplied {
-		return ledger.Needs{}, fmt.Errorf("the state of %s is older than its log", id)
+		return ledger.Needs{}, errors.Join(fmt.Errorf("the state of %s is older than its log", id), m.fitToLog(id))
 	}
 	return ledger.NeedsOf(state, records)
+}
+
+// fitToLog loads a replica whose state looks too old. That brings it up to its log, or has it rebuilt from the others.
+func (m *Manager) fitToLog(id app.ID) error {
+	log, err := m.Groups.Open(directory.GroupID(id))
+	if err == nil {
+		log.Close()
+	}
+	return err
 }
 
 // ForksNeed returns the releases without which the replicas that were set aside here could not be opened.
