@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync"
+	"time"
 
 	"tidewell/internal/app"
 )
@@ -60,6 +61,7 @@ func (in *Instance) addGuest(ctx context.Context) (*guest, error) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		delete(in.guests, g)
+		in.traffic.lastServed = time.Now()
 		close(g.left)
 		in.work.Done()
 	})

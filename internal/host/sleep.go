@@ -31,6 +31,7 @@ func (in *Instance) Freeze(ctx context.Context) error {
 	defer in.sleepMu.Unlock()
 	in.sweepSessions()
 	in.liftIdleTimeout(ctx)
+	in.flushRecentCommits(ctx)
 	return in.freeze(ctx)
 }
 

@@ -83,6 +83,7 @@ func (s *study) forget() {
 type traffic struct {
 	open       int // requests, and others that put surveys off
 	openSince  time.Time
+	lastServed time.Time          // when a request, a tunnel or a guest last ended
 	lastSpell  time.Duration      // for how long any were open, before the latest pause
 	lull       *time.Timer        // starts the surveys
 	stopSurvey context.CancelFunc // nil until the first
@@ -115,6 +116,9 @@ func (in *Instance) Attend(path string) (done func()) {
 	in.mu.Unlock()
 	cleared.Wait()
 	return func() {
+		in.mu.Lock()
+		in.traffic.lastServed = time.Now()
+		in.mu.Unlock()
 		for _, end := range ends {
 			end()
 		}

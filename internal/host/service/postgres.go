@@ -118,10 +118,18 @@ func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 }
 
 // Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
-func Checkpoint(conn net.Conn) error {
+func Checkpoint(conn net.Conn) error { return runSession(conn, "CHECKPOINT") }
+
+// FlushLog has the server sync its asynchronous commits, by a synchronous one behind them. With none it writes nothing.
+func FlushLog(conn net.Conn) error {
+	return runSession(conn, `SET synchronous_commit = on; SET search_path = pg_catalog;
+		SELECT pg_logical_emit_message(true, 'flush', '') WHERE pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn()`)
+}
+
+func runSession(conn net.Conn, query string) error {
 	refusal, err := logIn(conn)
 	if err == nil && refusal == nil {
-		refusal, err = exchange(conn, &pgproto3.Query{String: "CHECKPOINT"})
+		refusal, err = exchange(conn, &pgproto3.Query{String: query})
 	}
 	if refusal != nil {
 		return fmt.Errorf("PostgreSQL says: %s", refusal.Message)

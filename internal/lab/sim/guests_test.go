@@ -43,6 +43,8 @@ func (i *instance) once(ctx context.Context, ready func() bool, do func()) error
 func (i *instance) isThawed() bool { return !i.frozen }
 func (i *instance) Thaw()          { i.locked(func() { i.frozen = false }) }
 
+func (i *instance) FlushCommits(context.Context) {}
+
 func (i *instance) Freeze(ctx context.Context) error {
 	var busy bool
 	settled := func() bool {

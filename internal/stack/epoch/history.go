@@ -61,7 +61,10 @@ type PendingPoint func() (ledger.Point, error)
 
 // Mark proposes a point with all that was written before the call.
 func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (PendingPoint, error) {
-	if err := e.flushVolume(ctx, app.Web); err != nil { // the database has synced all that it has confirmed
+	if instance := e.Running(); instance != nil {
+		instance.FlushCommits(ctx)
+	}
+	if err := e.flushVolume(ctx, app.Web); err != nil {
 		return nil, err
 	}
 	return e.proposePoint(cause, label)

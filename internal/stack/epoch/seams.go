@@ -28,6 +28,7 @@ type Instance interface {
 	CountJobs(context.Context) (int64, error)
 	Workers() []app.WorkerStatus
 	Logf(format string, args ...any)
+	FlushCommits(context.Context)
 	Freeze(context.Context) error
 	Thaw()
 	Save(context.Context) (host.Sealed, error)

@@ -1,0 +1,58 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
+)
+
+// With synchronous_commit=off, PostgreSQL confirms commits that are not yet in its volume, and so would be in no point.
+
+const (
+	// selfFlushWithin is PostgreSQL's bound for such a commit: three times wal_writer_delay, which no app can set.
+	selfFlushWithin = 600 * time.Millisecond
+	// These are all that a slow database is waited for. A sleep may be holding requests.
+	pointPatience, sleepPatience = 10 * time.Second, time.Second
+	// recentWithin leaves selfFlushWithin ample slack.
+	recentWithin = 3 * time.Second
+)
+
+// FlushCommits has a running database write those that it has confirmed. If it cannot be told to, it gets the time to do so itself.
+func (in *Instance) FlushCommits(ctx context.Context) {
+	if p := in.running()[app.DB]; p != nil {
+		flushCommits(ctx, pointPatience, p.dialUnlessFrozen)
+	}
+}
+
+// flushRecentCommits spares the sleep of an idle app a session, and the pages that it would touch. It needs sleepMu.
+func (in *Instance) flushRecentCommits(ctx context.Context) {
+	in.mu.Lock()
+	recent := len(in.guests) == 0 && (in.traffic.open > 0 || time.Since(in.traffic.lastServed) < recentWithin)
+	in.mu.Unlock()
+	if p := in.running()[app.DB]; recent && p != nil && p.frozen == nil && !p.leaving() {
+		flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return p.net.box.Probe(ctx, p.Port) })
+	}
+}
+
+func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	began := time.Now()
+	conn, err := dial(ctx)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		if err = service.FlushLog(conn); err == nil {
+			_, _ = io.Copy(io.Discard, conn) // until its process has gone, so that no save meets it
+		}
+	}
+	if err != nil && !errors.Is(err, ErrBusy) { // a freeze has seen to it
+		wait.For(ctx, selfFlushWithin-time.Since(began))
+	}
+}
