@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -143,6 +144,19 @@ func TestAnArchiveThatEndsInZerosTooSoonIsRefused(t *testing.T) {
 	for _, files := range []string{cut, cut + string(make([]byte, whole.Len()-len(cut)))} {
 		err := s.LoadBackup(s.context(), backupOf(strings.NewReader(files+emptyDump), len(files), io.Discard))
 		require.ErrorContains(t, err, "not a whole tar archive")
+	}
+}
+
+func TestARestoreBringsBackTheModeOfDataItself(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for _, mode := range []int64{0o2770, 0o700} {
+		var files bytes.Buffer
+		archive := tar.NewWriter(&files)
+		require.NoError(t, archive.WriteHeader(&tar.Header{Name: "./", Typeflag: tar.TypeDir, Mode: mode}))
+		require.NoError(t, archive.Close())
+		require.NoError(t, s.LoadBackup(s.context(), backupOf(strings.NewReader(files.String()+emptyDump), files.Len(), io.Discard)))
+		require.Equal(t, fmt.Sprint(mode), s.eval(`require("fs").statSync("/data").mode & 0o7777`))
 	}
 }
 

@@ -256,6 +256,7 @@ swap_data() {
 		mv "$STAGING/data" "$STAGING/new"
 	fi
 	move_all "$STAGING/new" /data
+	chmod --reference="$STAGING/new" /data
 	rm "$STAGING/pledge"
 }
 
