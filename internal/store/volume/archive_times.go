@@ -31,7 +31,7 @@ func ReadTimes(archive io.Reader) map[string]Times {
 		}
 		text, noted := strings.CutPrefix(header.PAXRecords[birthRecord], birthPrefix)
 		if birth, err := time.Parse(time.RFC3339Nano, text); noted && err == nil && !header.AccessTime.IsZero() {
-			found[path.Clean("/"+header.Name)] = Times{birth.UnixNano(), header.AccessTime.UnixNano()}
+			found[path.Clean("/"+header.Name)] = Times{clampedNS(birth), clampedNS(header.AccessTime)}
 			room -= len(header.Name) + timesEntryBytes
 		}
 	}

@@ -122,18 +122,18 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 			n.mode = n.mode&unix.S_IFMT | mode
 		}
 		if t, ok := in.GetATime(); ok {
-			n.atimeNS = t.UnixNano()
+			n.atimeNS = clampedNS(t)
 			// The kernel holds back a file's pages while it is truncated.
 			if f.keepsTimes() && n.isFile() && in.Valid&fuse.FATTR_SIZE == 0 && n.accessIsOld(time.Now()) {
 				backdated = []uint64{n.number}
 			}
 		}
 		if t, ok := in.GetMTime(); ok {
-			n.mtimeNS = t.UnixNano()
+			n.mtimeNS = clampedNS(t)
 		}
 		n.ctimeNS = time.Now().UnixNano()
 		if t, ok := in.GetCTime(); ok {
-			n.ctimeNS = t.UnixNano()
+			n.ctimeNS = clampedNS(t)
 		}
 		dataBatch := n.dataBatch
 		if f.touch(n); in.Valid&fuse.FATTR_MODE == 0 {

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"os/exec"
 	"path"
@@ -121,4 +122,18 @@ func TestAReadMovesTheTimeOfAccess(t *testing.T) {
 	require.Equal(t, read, f.times("a").AccessNS)
 	f.sleep()
 	require.Len(t, f.log.history(), batches+1, "nor does a wake that reads it again")
+}
+
+func TestTimesBeyondTheRangeBecomeItsEnds(t *testing.T) {
+	t.Parallel()
+	f := mountForApp(t, openStore(t, t.TempDir(), Options{}), true)
+	f.write("file", nil)
+	for seconds, year := range map[int64]int{13_569_465_600: 2262, math.MaxInt64: 2262, -13_569_465_600: 1677, -1: 1969} {
+		require.NoError(t, unix.UtimesNano(f.path("file"), []unix.Timespec{{Sec: seconds}, {Sec: seconds}}))
+		f.sleep()
+		var st unix.Stat_t
+		require.NoError(t, unix.Stat(f.path("file"), &st))
+		require.Equal(t, year, time.Unix(st.Mtim.Unix()).UTC().Year(), seconds)
+		require.Equal(t, st.Mtim, st.Atim, seconds)
+	}
 }
