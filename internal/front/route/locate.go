@@ -33,9 +33,10 @@ const (
 // The ID in ask is filled in.
 func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home, stack.Answer, error) {
 	name, began := guess.ID.Name(), time.Now()
+	var refusal error
 	for gap := time.Duration(0); ; gap = min(max(2*gap, firstRetryGap), maxRetryGap) {
 		ask.ID = guess.ID
-		answer, from, err := r.askReplicas(ctx, guess, ask, began)
+		answer, from, err := r.askReplicas(ctx, guess, ask, began, &refusal)
 		if err == nil {
 			if from != answer.Node && !r.silences.Answers(ctx, answer.Node, detourAfter) {
 				r.replicas.Detour(answer.Node, cmp.Or(answer.Via, from))
@@ -43,6 +44,9 @@ func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home,
 			return r.remember(guess, answer), answer, nil
 		}
 		if !Passing(err) || !wait.For(ctx, gap) {
+			if timedOut := ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded); timedOut && refusal != nil && !errors.Is(err, refusal) {
+				err = fmt.Errorf("%w; before that, %s", err, refusal.Error())
+			}
 			return nil, stack.Answer{}, err
 		}
 		// The app may have moved, or been destroyed and made again.
@@ -75,8 +79,8 @@ func (r *Router) remember(guess *Home, answer stack.Answer) *Home {
 }
 
 // askReplicas asks each replica at most once, the likely home first, and returns the
-// first answer and who gave it.
-func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask, began time.Time) (stack.Answer, peer.ID, error) {
+// first answer and who gave it. It keeps the last reason that a replica gave in refusal.
+func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask, began time.Time, refusal *error) (stack.Answer, peer.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -115,6 +119,9 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask, be
 				return got.answer, got.from, got.err
 			}
 			waiting, failure = waiting-1, got.err
+			if errors.Is(failure, stack.ErrUnavailable) && ctx.Err() == nil && !errors.Is(failure, context.DeadlineExceeded) {
+				*refusal = failure
+			}
 		case <-stalled:
 		case <-ctx.Done():
 			return stack.Answer{}, 0, fmt.Errorf("wait for %s: %w", guess.ID.Name(), ctx.Err())

@@ -117,6 +117,21 @@ func TestLocate(t *testing.T) {
 	}
 }
 
+func TestASearchThatRunsOutOfTimeTellsWhyItsTriesFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := directory.App{ID: "shop.1", Replicas: []peer.ID{1, 2, 3}}
+		failing := replica{takes: 70 * time.Millisecond, err: fmt.Errorf("%w: start db: it exited", stack.ErrUnavailable)}
+		f := &fleet{hint: entry, truth: entry, nodes: map[peer.ID]replica{1: failing, 2: failing, 3: {err: peer.ErrUnreachable}}}
+		for limit := time.Second; limit < 2*time.Second; limit += 33 * time.Millisecond { // within a try, or between two
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			_, _, err := route.New(f, f, "localhost").Locate(ctx, &route.Home{App: entry, Node: 1}, stack.Ask{Wake: app.DB})
+			cancel()
+			require.ErrorContains(t, err, "start db: it exited")
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestOnlyTheFirstRequestWaitsForASilentNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		entry := directory.App{ID: "shop.1", Replicas: []peer.ID{1, 2, 3}}
