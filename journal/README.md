@@ -479,6 +479,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
 | [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, a built app silently stopped being built. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
+| [mark-lacks-async-commits](bugs/fixed/mark-lacks-async-commits.md) | B | A mark lacked rows that were confirmed with `synchronous_commit=off`. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
 | [nameless-app-gets-no-fork](bugs/fixed/nameless-app-gets-no-fork.md) | B | A removed node that returned while an app lacked its name did not report the writes that only it had. | fixed |
 | [namesake-stands-in](bugs/fixed/namesake-stands-in.md) | B | A restore gave back an earlier app of the same name, in place of a damaged one | fixed |
@@ -656,6 +657,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-first-deploy-keeps-name](bugs/fixed/cut-first-deploy-keeps-name.md) | C | A first deploy whose client left at once left an empty app at `v0` | fixed |
 | [cut-fork-cannot-be-repeated](bugs/fixed/cut-fork-cannot-be-repeated.md) | C | A fork that failed after its record could not be repeated. | fixed |
 | [cut-log-looks-whole](bugs/fixed/cut-log-looks-whole.md) | C | A replica's log whose read failed halfway looked whole, and gained an empty line. | fixed |
+| [cut-move-keeps-four-voters](bugs/fixed/cut-move-keeps-four-voters.md) | C | A move that a restart cut short kept four voters for ten minutes. | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
 | [cut-undo-keeps-name](bugs/fixed/cut-undo-keeps-name.md) | C | A crash while a failed restore or first deploy was undone kept its name from being used. | fixed |
 | [damage-looks-like-wrong-key](bugs/fixed/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object was reported as a wrong key. | fixed |
@@ -680,6 +682,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [expiry-cut-short](bugs/fixed/expiry-cut-short.md) | C | An expired fork kept its name and domains, and answered 503. | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
+| [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
@@ -723,6 +726,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
 | [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
+| [older-state-stops-app](bugs/fixed/older-state-stops-app.md) | C | An older copy of the home's state file stopped the app for a minute. | fixed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-past-as-another-history](bugs/fixed/own-past-as-another-history.md) | C | The archive took an app's own past for another history, and kept it for good. | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
@@ -748,6 +752,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [repeats-swamp-slow-cluster](bugs/fixed/repeats-swamp-slow-cluster.md) | C | A slow cluster swamped itself with repeated messages. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
+| [restore-loses-root-mode](bugs/fixed/restore-loses-root-mode.md) | C | A restore lost the mode of /data itself. | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [restores-crowd-each-other](bugs/fixed/restores-crowd-each-other.md) | C | Apps that fitted a disk could not be restored onto one of that size. | fixed |
@@ -780,6 +785,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [surviving-token-loses-restored-app](bugs/fixed/surviving-token-loses-restored-app.md) | C | A token that outlasted its app's loss did not cover the restored app. | fixed |
 | [takeover-loses-device](bugs/fixed/takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data`. | fixed |
 | [throttled-crowd-cannot-sleep](bugs/fixed/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit could not be put to sleep. | fixed |
+| [timeout-hides-failed-start](bugs/fixed/timeout-hides-failed-start.md) | C | `psql` on a PostgreSQL that could not start said only "context deadline exceeded". | fixed |
 | [traffic-takes-high-ports](bugs/fixed/traffic-takes-high-ports.md) | C | After heavy traffic, a new version could not listen on a port above 32767 | fixed |
 | [trap-caught-another-stack](bugs/fixed/trap-caught-another-stack.md) | C | The double activation test held a stack at the wrong step | closed |
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
