@@ -8,8 +8,8 @@ The verdicts are those of a second reader, a model that wrote none of these chan
 |---|---|---|---|---|
 | A freeze in unit tests | 2 s | 2 s of calm time | Unchanged | **Looser** |
 | Tests and clusters at once | All of a package | A quarter, and two | Unchanged | **Looser**: no test with a quota stands in |
-| The fleet's fault | Silence, 217 s, no miss | Resets, up to 266.5 s, some misses | `scripts/check-fleet` has the old terms, on one machine | As strict. [Its one run fell short](fleet-on-old-terms.md) |
-| The fleet's cold sleeps | Checked in full | Weakened for the one whole run | Checked in full in that script | As strict. It reported eight, six of them by its own mistake |
+| The fleet's fault | Silence, 217 s, no miss | Resets, up to 266.5 s, some misses | `scripts/check-fleet` has the old terms, on one machine | As strict. [Its second run missed only `wake-time`](fleet-on-old-terms.md) |
+| The fleet's cold sleeps | Checked in full | Weakened for the one whole run | Checked in full in that script | As strict. None failed in the second run |
 | The paging policy | Under 175 reads, in an eighth of the heap | Under 233 faults, in a 32nd | Also under 175 faults in an eighth, as an expected failure | The old bound |
 | Wakes to learn a route of 400 pages | Three | Five | Five. A miss of three is logged, as a race | The old bound, but it cannot fail |
 | A burst of missed ticks | Forbidden | No test | Forbidden for the kernel's timer. A program's own loop may catch up, but not outrun the clock | As strict for the timer, **looser** for the loop |
@@ -23,11 +23,11 @@ The verdicts are those of a second reader, a model that wrote none of these chan
 | `TestCleanStops` | 2 s for a freeze | Calm time | Unchanged | **Looser** |
 | Scripts of open bugs in CI | Two | None | Those that take under a minute and starve nothing. An empty list fails. Five may pass there without showing their bug, and must show it under `long` | Accepted earlier |
 | A script whose bug does not show | It passed, and said so | Five skipped | It passes, and says so | Accepted earlier |
-| Deadlines in the chaos tests | Six ignored | Ten ignored | [Judged](../bugs/fixed/chaos-ignores-checks.md), but `wake-time` never fails, and a starved second excuses six. The seed is still 1 | Accepted earlier. Misses are planted in a record, not in a node |
+| Deadlines in the chaos tests | Six ignored | Ten ignored | [Judged](../bugs/fixed/chaos-ignores-checks.md), but `wake-time` never fails, and a starved second excuses six. The seed is still 1 | Accepted earlier. Misses are planted in a record, and under `long` in real nodes |
 | A starved node's request with no outcome | Logged | Logged | Logged by its bug's name, as a race | Accepted earlier |
 | Go tests of open bugs | Mostly the same | Passed only while the bug showed | They assert the right behaviour, through `internal/known` | Accepted earlier |
 | Real-time threads | | Skipped where none is allowed | They want the kernel's own answer, and `long` wants it to be yes | Stricter |
-| The checker's gaps | | No fork's `destroy`, few `jobs`, endless tries of a lost point, no durable cache | It judges the `destroy` and gives a lost point up. `scripts/check-promises` has a calm part, and one with a durable cache | Stricter. Those parts have not run |
+| The checker's gaps | | No fork's `destroy`, few `jobs`, endless tries of a lost point, no durable cache | It judges the `destroy` and gives a lost point up. `scripts/check-promises` has a calm part, and one with a durable cache | Stricter |
 | Testers' scripts that miss their fault | | Seven | Unchanged | **Not mended** |
 | Fault tests on a busy machine | | They failed | A failed run ends with its causes, and keeps its logs | [They still fail](../bugs/open/tests-fail-under-load.md) |
 | `make test-long` | | Never passed | [A part ran](long-tests-again.md) | **Not passed** |

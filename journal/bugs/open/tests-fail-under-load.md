@@ -13,7 +13,7 @@ From the developers' own runs; they are models. It is known bug 48.
 
 The last two run only in `make test-long`, and are unchanged. Both passed once at a load of about 90 on 32 cores, in 391 s and 103 s, when the tests of that tag were run one package at a time. The one test that failed then had found [a bug](../fixed/meter-keeps-cgroups.md).
 
-[Seven long tests](../../runs/long-tests-again.md) and [the fleet's run](../../runs/fleet-on-old-terms.md) also failed on a swamped machine, and have not been run on a quiet one since.
+[Seven long tests](../../runs/long-tests-again.md) and [the fleet's run](../../runs/fleet-on-old-terms.md) also failed on a swamped machine. With disks in memory the tests passed, and the fleet missed only `wake-time`.
 
 There is no expected-failure test for this. It would be these same tests beside a load that swamps the machine, which would fail every other test that ran meanwhile.
 
