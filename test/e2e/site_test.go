@@ -89,7 +89,7 @@ func aSitesFolderIsNotGuessed(t *testing.T, c *harness.Cluster, name string) {
 	dir := harness.Folder(t, map[string]string{
 		"package.json": `{"scripts": {"build": "sh make"}}`, "make": "mkdir out; printf report >out/index.html", "public/index.html": "home", "old/index.htm": "old",
 	})
-	assert.Contains(t, c.Refused("deploy", name, dir), `static = "public"`)
+	assert.Contains(t, c.Refused("deploy", name, dir), `static = "out"`)
 	harness.WriteFiles(t, dir, map[string]string{"make": "cp -r public out; printf made >out/a.js"})
 	c.Deploy(name, dir)
 	assert.Equal(t, "made", c.Get(c.Nodes[0], name, "/a.js").Body)

@@ -49,7 +49,7 @@ func readDotenv(ctx context.Context, folder, envFile string) (map[string]string,
 
 // yieldToProduction drops what .env sets where the app's tools would prefer .env.production or the like, since to them a real variable beats every file.
 func yieldToProduction(folder string, p project, found detect.App, current app.Release, change *client.Change) {
-	name := ".env." + cmp.Or(found.Mode, "production")
+	name := ".env." + cmp.Or(expanded(found.Mode, current, *change), "production")
 	uploaded, _ := bundle.Without(bundle.DirFS(folder), p.config.Exclude) // the upload meets the same error
 	if _, err := fs.Stat(uploaded, name); err != nil || len(p.dotenv) == 0 {
 		return
@@ -76,6 +76,17 @@ func yieldToProduction(folder string, p project, found detect.App, current app.R
 	}
 }
 
+// expanded fills in the variables that a build will have.
+func expanded(text string, current app.Release, change client.Change) string {
+	return os.Expand(text, func(reference string) string {
+		name, fallback, _ := strings.Cut(reference, ":-")
+		if slices.Contains(change.Overruled(current), name) {
+			return cmp.Or(current.Env[name], fallback)
+		}
+		return cmp.Or(change.SetEnv[name], change.FileEnv[name], current.Env[name], fallback)
+	})
+}
+
 // checkModes refuses a variable of .env that would get a wrong value in a mode that the build may be in.
 func checkModes(folder string, p project, found detect.App, current app.Release, change client.Change) error {
 	uploaded, _ := bundle.Without(bundle.DirFS(folder), p.config.Exclude) // the upload meets the same error
@@ -89,7 +100,10 @@ func checkModes(folder string, p project, found detect.App, current app.Release,
 			_, isGiven := change.SetEnv[key]
 			fromFile, isKnown := current.EnvFromFile[key]
 			isKept := isKnown && !fromFile
-			got, wanted := cmp.Or(change.FileEnv[key], ofMode[key]), p.dotenv[key]
+			got, wanted := ofMode[key], p.dotenv[key]
+			if value, isSent := change.FileEnv[key]; isSent {
+				got = value
+			}
 			if value, isSet := ofMode[key]; isSet {
 				wanted = value
 			}

@@ -206,7 +206,7 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 	case given.Runtime != "":
 	case given.Build != "":
 		reason = "has its own build command"
-	case lacksList || isSelfContained && !given.WasBuilt:
+	case lacksList || isSelfContained:
 		reason = "needs no packages from outside"
 	case given.PassedTrial:
 		reason = "lists only what the node has already"
@@ -215,15 +215,15 @@ func (f *folder) withProcfile(present []language, version string, given Given) (
 	}
 	if reason == "" {
 		found := f.planFor(l, version, given)
-		if given.Runtime == "" && isSelfContained {
-			found.Notices = append(found.Notices, "Building the folder, as the last deploy did: --runtime none would deploy it as it is.")
-		} else if given.Runtime == "" && l.nodeHas != nil {
+		if given.Runtime == "" && l.nodeHas != nil {
 			found.Trial = f.trialFor(l, given)
 		}
 		return found, nil
 	}
 	notice := fmt.Sprintf("Deploying the folder as it is, since it %s: --runtime %s would install its packages.", reason, l.name)
-	if asked := l.asks(f); asked.Want != "" && !asked.BuildOnly && !given.PassedTrial {
+	if asked := l.asks(f); given.WasBuilt && !lacksList {
+		notice = fmt.Sprintf("The last release was built, but this folder is deployed as it is, on the node's own runtimes, since it %s: give --runtime %s to build it.", reason, l.name)
+	} else if asked.Want != "" && !asked.BuildOnly && !given.PassedTrial {
 		notice = fmt.Sprintf("%s asks for %s %s, but the folder %s, so it runs on the node's own %[2]s, whatever its version: give --runtime %[2]s to get that one.", asked.AskedIn, l.name, asked.Want, reason)
 	} else if !given.RanAsItIs && !given.PassedTrial || isSelfContained || given.Build != "" {
 		notice = ""

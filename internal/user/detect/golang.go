@@ -40,7 +40,7 @@ func planGo(f *folder, given Given) App {
 	// go install names a program after its folder, or after the one above a /v2.
 	module := regexp.MustCompile(`/v\d+$`).ReplaceAllString(find(`(?m)^module\s+"?([^\s"]+)`, f.text("go.mod")), "")
 	nameOf := func(dir string) string { return path.Base(path.Join(module, dir)) }
-	mains, found := mainPackages(f), App{Summary: "Go"}
+	mains, found := mainPackages(f.uploaded()), App{Summary: "Go"}
 	var server string
 	if len(mains) == 1 {
 		server = mains[0]
@@ -56,19 +56,28 @@ func planGo(f *folder, given Given) App {
 	} else if len(mains) == 1 && nameOf(server) != program && f.first(path.Clean(programOf(given.Web))) == "" && matches(`^(\./|bin/)*[\w.-]+$`, programOf(given.Web)) && program != "sh" && program != "bash" {
 		found.Notices = append(found.Notices, "The Procfile names "+program+", and Go calls the program bin/"+nameOf(server)+".")
 	}
-	command, started := "go install -trimpath", append([]string{given.Web, found.Web}, given.Workers...)
+	var packages []string
 	for _, dir := range targets {
 		name := nameOf(dir)
-		namesakes := slices.DeleteFunc(slices.Clone(mains), func(other string) bool { return nameOf(other) != name })
+		namesakes := slices.DeleteFunc(slices.Clone(mains), func(other string) bool {
+			return nameOf(other) != name || !slices.Contains(targets, other) && strings.Count(other, "/") >= strings.Count(dir, "/")
+		})
 		if len(namesakes) == 1 || given.Build != "" {
-			command += " " + quoted("./"+strings.TrimPrefix(dir, "."))
+			packages = append(packages, quoted("./"+strings.TrimPrefix(dir, ".")))
 			continue
 		}
-		clash := fmt.Errorf(`%s would each be bin/%s: rename one, or choose with runtime = "go" and build = "go install ./%s" in tidewell.toml`, strings.Join(namesakes, " and "), name, dir)
-		if len(namesakes) >= len(targets) || slices.ContainsFunc(started, func(line string) bool { return path.Base(programOf(line)) == name }) {
+		clash := fmt.Errorf(`%s would each be bin/%s: rename one, or choose with runtime = "go" and build = "go install ./FOLDER" in tidewell.toml`, strings.Join(namesakes, " and "), name)
+		starts := func(line string) bool {
+			return matches(`^(bin/)?`+regexp.QuoteMeta(name)+`$`, pathsIn(programOf(line) + " .")[0])
+		}
+		if starts(given.Web) || starts(found.Web) && given.Static == "" || slices.ContainsFunc(given.Workers, starts) {
 			f.fail("go.mod", clash)
 		}
 		found.Notices = append(found.Notices, fmt.Sprintf("Not building %s, since %v.", dir, clash))
+	}
+	command := strings.Join(append([]string{"go install -trimpath"}, packages...), " ")
+	if len(packages) == 0 && len(targets) > 0 {
+		command = "true"
 	}
 	found.Plan = plan.Plan{
 		Path: []string{appDir + "/bin", ownDir + "/go/bin", "/usr/local/go/bin"},

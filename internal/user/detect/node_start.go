@@ -120,9 +120,10 @@ func ownScript(pages string) siteBuilder {
 // noRivalOf fails a build that leaves another front page than the one in pages: either may be the site's, and the other a template or a report.
 func noRivalOf(pages string, folders []string) plan.Step {
 	return plan.Step{
-		Title:   "Find the site",
-		Command: "for dir in " + strings.Join(folders, " ") + "; do test ! -e $dir/index.html || test ! -e " + pages + "/index.html || cmp $dir/index.html " + pages + "/index.html || exit; done",
-		Advice:  `two folders have different front pages, so name the site's with a line such as static = "` + pages + `" in tidewell.toml`,
+		Title: "Find the site",
+		Command: "own=" + pages + "/index.html; for dir in " + strings.Join(folders, " ") +
+			`; do test ! -e $dir/index.html || test ! -e $own || cmp -s $dir/index.html $own || { echo "The build's own site would be: static = \"$dir\""; exit 1; }; done`,
+		Advice: "two folders have different front pages: add the line above to tidewell.toml if " + pages + " holds only the source, and else name " + pages + " in that line",
 	}
 }
 

@@ -19,16 +19,31 @@ func TestNoCacheIsUsedThatMissesAnInput(t *testing.T) {
 
 func TestChancePicksNoneOfTwoGoProgramsOfOneName(t *testing.T) {
 	project := files{"go.mod": "module s\n", "cmd/server/a.go": program, "mock/server/a.go": program, "cmd/shop/a.go": program}
-	for _, given := range []Given{{}, {Web: "bin/server"}, {Web: "shop", Workers: []string{"server -jobs"}}} {
+	for _, given := range []Given{{Web: "bin/server"}, {Web: "shop", Workers: []string{"server -jobs"}}} {
 		assert.Regexp(t, "^error: .*mock/server", describe(t, given, project))
 	}
 	assert.Contains(t, describe(t, Given{Web: "bin/shop"}, project), "-trimpath ./cmd/shop;")
 	assert.NotContains(t, describe(t, Given{Runtime: "go", Build: "go install ./cmd/server"}, project), "error:")
 }
 
-func TestALocalInstallDoesNotEndAnAppsBuilds(t *testing.T) {
-	project := files{"package.json": express, "node_modules/express/a": ""}
-	assert.Contains(t, describe(t, Given{Web: "npm start", WasBuilt: true}, project), "npm install")
-	assert.Contains(t, describe(t, Given{Web: "npm start", WasBuilt: true, Runtime: AsItIs}, project), "no steps")
-	assert.Contains(t, describe(t, Given{Web: "npm start"}, project), "no steps")
+func TestNamesakesThatLeaveNothingToChanceAreNotRefused(t *testing.T) {
+	project := files{"go.mod": "module s\n", "cmd/server/a.go": program, "mock/server/a.go": program}
+	assert.Contains(t, describe(t, Given{Web: "bin/server", Exclude: []string{"mock"}}, project), "-trimpath ./cmd/server;")
+	expect(t, project, []expectation{{nil, "-trimpath ./cmd/server;"}, {files{"cmd/admin/server/a.go": program}, "error:"}})
+	expect(t, nil, []expectation{{files{"go.mod": "module s\n", "a/cmd/a.go": program, "b/cmd/a.go": program, "Dockerfile": ""}, "dockerfile=Dockerfile"}})
+}
+
+func TestAnAppsBuildsDoNotEndUnannounced(t *testing.T) {
+	project := files{"package.json": `{"dependencies": {"express": "5"}}`, "node_modules/express/a": ""}
+	assert.Regexp(t, "--runtime node.*no steps", describe(t, Given{Web: "npm start", WasBuilt: true}, project))
+}
+
+func TestTheModeIsThatOfTheScriptsThatRun(t *testing.T) {
+	p := packageJSON{Scripts: map[string]any{"build": "vite build --mode stage", "plain": "vite build"}}
+	for command, want := range map[string]string{
+		"npm run plain": "", "yarn vite build": "", "run-s lint build": "stage", "pnpm --silent build": "stage",
+		"npm run build -- --mode live": "live", "yarn plain --mode live": "live", `vite build --mode "${STAGE:-live}"`: "${STAGE:-live}",
+	} {
+		assert.Equal(t, want, sureMode(p, command), command)
+	}
 }

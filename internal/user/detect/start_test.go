@@ -213,14 +213,17 @@ func TestABuildCommandComesBeforeTheStepThatNeedsItsPages(t *testing.T) {
 func TestAModeThatAWrapperMayPassOnIsSeen(t *testing.T) {
 	f := &folder{FS: fstest.MapFS{
 		".env.stage": {}, ".env.test": {}, "fixed.sh": {Data: []byte("vite build --mode stage # not --mode test")},
-		"given.sh": {Data: []byte(`vite build --mode "$1"`)}, "make.js": {Data: []byte("build({mode: 'stage'})")},
+		"given.sh": {Data: []byte(`vite build --mode "$1"`)}, "make.js": {Data: []byte("vite.build({mode: 'stage'})")},
+		"asks.js": {Data: []byte("vite.build({minify: mode === 'test'})")},
 	}}
-	for _, command := range []string{"./fixed.sh", "sh given.sh stage", "node make.js", "npm test && npm run inner -- --mode stage"} {
+	for _, command := range []string{"./fixed.sh", "sh given.sh stage", "node make.js"} {
 		_, possible := f.modeOf(packageJSON{}, command)
 		assert.Equal(t, []string{"stage"}, possible, command)
 	}
-	_, possible := f.modeOf(packageJSON{}, "npm test && vite build")
-	assert.Empty(t, possible)
+	for _, command := range []string{"vitest --mode test && vite build", "vite build && node make.js", "node asks.js"} {
+		_, possible := f.modeOf(packageJSON{}, command)
+		assert.Empty(t, possible, command)
+	}
 }
 
 func sureMode(p packageJSON, command string) string {

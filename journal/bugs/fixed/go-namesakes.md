@@ -10,4 +10,6 @@ Status: fixed. Rank B.
 
 **Fix.** The deploy is refused if it would start that name, with the lines that choose. Other namesakes are not built, and are named.
 
-**Test.** `TestChancePicksNoneOfTwoGoProgramsOfOneName`.
+The first version also refused folders that build no Go, and counted excluded programs, as another tester, a model, showed. With no Procfile the first by name now stays, unless another lies nearer the top.
+
+**Tests.** `TestChancePicksNoneOfTwoGoProgramsOfOneName` and `TestNamesakesThatLeaveNothingToChanceAreNotRefused`.

@@ -8,6 +8,8 @@ Status: fixed. Rank B.
 
 **Cause.** A folder with a Procfile that brings its packages went as it was, whatever the app's last deploy had done.
 
-**Fix.** An app that was built goes on being built, in every language, and `deploy` says how to stop that.
+**Fix.** That rule is the manual's, and stays. Only the silence is mended: `deploy` says that the builds end, and how to go on with them.
 
-**Test.** `TestALocalInstallDoesNotEndAnAppsBuilds`.
+**Tried and undone.** An app that was built went on being built. Another tester, a model, then had a binary with its own linker flags overwritten by a plain build, and a folder without source fail.
+
+**Test.** `TestAnAppsBuildsDoNotEndUnannounced`.

@@ -6,6 +6,8 @@ Status: fixed. Rank B.
 
 **Cause.** [The earlier fix](dotenv-overrules-mode-files.md) took any `--mode` for the builder's. That was wrong where another tool had one, so it was narrowed to the builder's own line, and its test with it.
 
-**Fix.** Any other mode in the build's commands, or in the files that they name, counts as possible. If `.env` contradicts its file, the deploy is refused with the flags that choose. A mode that a program computes, or that lies two files deep, is still unseen.
+**Fix.** If the builder's call is out of sight, a mode in a wrapper that names the builder, or in its arguments, counts as possible. If `.env` contradicts its file, the deploy is refused with the flags that choose. A mode that a program computes, or that lies two files deep, is still unseen.
 
-**Tests.** `TestAModeThatAWrapperMayPassOnIsSeen`, and `aBuildGetsItsProductionVariables`, a case of `TestBuilds`, which has the wrapper again.
+**A tester, a model, broke the first version.** It refused a plain `vite build` beside any mention of a mode, and took the word `build` there for a script. Now only scripts that are run are followed, with their arguments, and a mode may be one of the app's variables.
+
+**Tests.** `TestTheModeIsThatOfTheScriptsThatRun`, `TestAModesFileCountsWhateverNamesIt`, `TestAModeThatAWrapperMayPassOnIsSeen`, and `aBuildGetsItsProductionVariables`, a case of `TestBuilds`, which has the wrapper again.
