@@ -46,11 +46,12 @@ type limit struct {
 	lastSize, lastRate float64
 	lastTook           time.Duration
 
-	lane lane
+	lane   lane
+	demand demand
 }
 
 func newLimit(now time.Time, perSecond float64, calm time.Duration) *limit {
-	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, bestRate: perSecond, calm: calm, setAt: now, heardAt: now, began: now}
+	return &limit{size: max(perSecond*(calm+allowedWait/2).Seconds(), leastLimit), perSecond: perSecond, bestRate: perSecond, calm: calm, setAt: now, heardAt: now, began: now, demand: demand{began: now}}
 }
 
 // isRefutedBy reports whether an answer shows that there was no queue.

@@ -70,7 +70,9 @@ func (l *Line) Join(route Route) (*Ticket, error) {
 	if !l.hasRoom() && l.limit.lane.admits(t, now, l.limit.probeGap()) {
 		return t, nil
 	}
-	l.arrivals[0]++
+	if l.arrivals[0]++; l.limit != nil {
+		l.limit.demand.arrivals++
+	}
 	switch {
 	case l.hasRoom():
 		l.letIn(t, now)
@@ -154,6 +156,7 @@ func (l *Line) watch(now time.Time, took time.Duration) {
 func (l *Line) limitOnset(now time.Time, which int, perSecond float64, took time.Duration) {
 	found := l.onsets[which]
 	l.setLimit(now, perSecond)
+	l.limit.demand.peak = perSecond * limitStep // or there would be no queue
 	l.limit.unlikely = [2]time.Duration{quickAnswers[which], found.last * 4 / 5}
 	if found.run.gentleRate > 0 {
 		l.limit.mustBeat = took * 9 / 10
@@ -222,6 +225,10 @@ func (t *Ticket) end(note func(*Line, time.Time)) {
 	defer l.mu.Unlock()
 	if t.ended = true; t.lane != nil {
 		t.lane.left(t, now)
+		if t.isAnswered {
+			l.dropOvertaken(t.since)
+			l.fill(now)
+		}
 		return
 	}
 	if note(l, now); l.limit != nil && t.wasLetIn {
@@ -280,6 +287,10 @@ func (l *Line) review() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
+	if l.limit != nil && l.limit.demand.hasFallen(now, l.limit.bestRate) && l.held.Len() > 0 {
+		l.limit = nil
+		l.fill(now)
+	}
 	if l.limit == nil || l.held.Len() == 0 && now.Sub(l.heldAt) > l.limitLingers() {
 		l.limit, l.reviewing = nil, false
 		return

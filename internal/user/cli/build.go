@@ -32,6 +32,9 @@ func currentRelease(ctx context.Context, api *client.Client, name string) (curre
 			server = current
 		}
 	}
+	if len(current.Persist)+len(current.Scratch) == 0 { // an earlier node gave a site none
+		current.Persist, current.Scratch = server.Persist, server.Scratch
+	}
 	return current, server, err
 }
 

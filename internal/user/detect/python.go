@@ -112,5 +112,5 @@ func namesAsyncpg(text string) bool { return matches(`asyncpg\b`, text) }
 // mayUseAsyncpg is for a folder that is not built, and so need not list its packages.
 func (f *folder) mayUseAsyncpg() bool {
 	return namesAsyncpg(pythonPackages(f)) || len(f.glob("asyncpg", "*/asyncpg", "*/lib/*/site-packages/asyncpg")) > 0 ||
-		slices.ContainsFunc(f.glob("*.py", "*/*.py", "*/*/*.py"), func(name string) bool { return strings.Contains(f.scan(name), "asyncpg") && namesAsyncpg(f.code(name)) })
+		slices.ContainsFunc(f.glob("*.py", "*/*.py", "*/*/*.py", "*/*/*/*.py"), func(name string) bool { return strings.Contains(f.scan(name), "asyncpg") && namesAsyncpg(f.code(name)) })
 }

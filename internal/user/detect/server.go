@@ -23,7 +23,7 @@ var (
 	serverScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["']((node:)?(http[s2]?|net)|` + strings.Join(nodeServers, "|") + `)["']|\b(Bun|Deno)\.serve\(`)
 	// listeningScript is narrower: libraries for browsers may use Node's modules as clients.
 	listeningScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["'](express|fastify|koa|@hapi/hapi|hono|restify|polka|socket\.io|@nestjs/core|@adonisjs/core)["']|` +
-		`\b(Bun|Deno)\.serve\(|\bcreate(Secure)?Server\(`)
+		`\b(Bun|Deno)\.serve\(|\bcreate(Secure)?Server\(|\bWebSocketServer\s*[,}]|\bWebSocket\.Server\(`)
 	// hostedFunction is how a script in a functionFolder takes a request at Vercel, Netlify and their like.
 	hostedFunction = regexp.MustCompile(`(export default|module\.exports\s*=)[\w\s]*\(\s*req(uest)?\b|\bexports?[.\s][\w\s]*\b(handler|onRequest\w*|GET|POST)\s*[=(:]`)
 	functionFolder = regexp.MustCompile(`^(api|(netlify/)?functions)/`)

@@ -189,7 +189,9 @@ func TestOnlyWhatIsUploadedCountsAsAServerWhateverItsFolderIsCalled(t *testing.T
 
 func TestOnlyTheBuildersModeCounts(t *testing.T) {
 	p := packageJSON{Scripts: map[string]any{"test": "vitest --mode test", "site": "vite build -m staging"}}
-	assert.Empty(t, sureMode(p, "npm run test && vite build"))
+	mode, possible := (&folder{FS: fstest.MapFS{".env.test": {}}}).modeOf(p, "npm run test && vite build")
+	assert.Empty(t, mode)
+	assert.Empty(t, possible)
 	assert.Equal(t, "staging", sureMode(p, "npm run test && npm run site"))
 }
 
@@ -199,6 +201,7 @@ func TestAServersScriptAmongThePagesIsNotPublished(t *testing.T) {
 		expect(t, site, []expectation{
 			{files{"public/api.js": `const app = require("express")()`}, "a server's source"},
 			{files{"public/js/mail.mjs": "import http from 'node:http'\nhttp.createServer(send)"}, "a server's source"},
+			{files{"public/hub.js": `const {WebSocketServer} = require("ws")`}, "a server's source"},
 			{files{"public/a.js": `Bun.serve({})`}, "a server's source"},
 			{files{"public/chat.js": `Socket = window.WebSocket || require("ws") // as in require("express")`}, "static="},
 		})

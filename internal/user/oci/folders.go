@@ -97,9 +97,9 @@ func (f *file) holdsFile() bool {
 	return f.children == nil || slices.ContainsFunc(slices.Collect(maps.Values(f.children)), (*file).holdsFile)
 }
 
-func (f *file) holdsFolder(wanted string) bool {
+func (f *file) holdsPythonPackage(wanted string) bool {
 	for name, child := range f.children {
-		if name == wanted && child.children != nil || child.holdsFolder(wanted) {
+		if name == wanted && child.children != nil && f.children["__init__.py"] == nil || child.holdsPythonPackage(wanted) {
 			return true
 		}
 	}

@@ -65,8 +65,8 @@ func TestAVolumeWithinDataIsMade(t *testing.T) {
 }
 
 func TestAnImageWithAsyncpgGetsAPlainURL(t *testing.T) {
-	for name, want := range map[string]string{"asyncpg/pool.py": "1", "sqlalchemy/asyncpg.py": ""} {
-		image := imageOf(t, "opt/venv/lib/site-packages/"+name+"=x")
+	for name, want := range map[string]string{"asyncpg/pool.py": "1", "sqlalchemy/asyncpg.py": "", "trace/asyncpg/patch.py": ""} {
+		image := imageOf(t, "site-packages/trace/__init__.py=x site-packages/"+name+"=x")
 		image.Env = map[string]string{}
 		require.NoError(t, image.Flatten())
 		require.Equal(t, want, image.Env["TIDEWELL_PLAIN_DATABASE_URL"])

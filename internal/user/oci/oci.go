@@ -128,7 +128,7 @@ func (i *Image) Flatten() error {
 	}
 	files.unlink("etc")
 	files.unlink("run")
-	if i.files = files; files.root.holdsFolder("asyncpg") {
+	if i.files = files; files.root.holdsPythonPackage("asyncpg") {
 		i.Env[app.PlainDatabaseURL] = "1"
 	}
 	return nil

@@ -8,7 +8,7 @@ Status: fixed. Rank B.
 
 **Cause.** A deploy takes the lists from the current release, and a site's were emptied.
 
-**Fix.** A site's release carries the lists of the one before, also after a rollback, and mounts none. Searching earlier releases instead would fail after ten changes to the page.
+**Fix.** A site's release carries the lists of the one before, also after a rollback, and mounts none. Searching earlier releases would fail after ten changes to the page, so it is done only for a page that an earlier node deployed.
 
 **Cost.** A home of an earlier release may refuse `run` on such a site, and empties the lists at its next change.
 

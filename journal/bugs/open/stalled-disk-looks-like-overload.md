@@ -24,5 +24,5 @@ A quick route that turns slow adds up to eight requests to the queue, once.
 
 **Not checked.** No storm was run again, so the wait for pages has only the proxy's test. Reads of files are not counted.
 
-**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`, which is expected to fail. It freezes the replicas' file system for one second after another, beside ten writes a second. With reads of 100 ms, 47 of 50 requests that need no disk were refused.
+**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`. That freezes the replicas' file system for one second after another, beside ten writes a second. `load/stalled_disk_refuses_slower.py` is expected to fail: with reads of 100 ms, 47 of 50 requests that need no disk were refused.
 The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.

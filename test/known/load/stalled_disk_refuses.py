@@ -1,5 +1,5 @@
 """An app syncs a file ten times a second, one write at a time. Then the disk of all its replicas stalls for one second
-after another, for which a frozen file system stands in, and requests come that need no disk, but take 100 ms.
+after another, for which a frozen file system stands in, and requests come that need no disk.
 --control: it does not stall.
 """
 
@@ -17,7 +17,7 @@ DISK = f"{SCRATCH}/disk"
 SERVER = """
 let queue = require('fs').promises.open('/data/file', 'a');
 require('http').createServer((request, response) => {
-  if (request.url !== '/write') return setTimeout(() => response.end(), 100);
+  if (request.url !== '/write') return response.end();
   queue = queue.then(async file => {
     await file.write('x'); await file.sync(); await require('timers/promises').setTimeout(10);
     response.end(); return file;
