@@ -11,7 +11,7 @@ They shared four cores with two other test runs, on a machine at a load of 80 or
 | Every acknowledged write | Kept, on all 117 audited replicas |
 | No miss in a storm | **3 of 27 were refused** in the first, and none in the second |
 | A p99 of 500 ms | **2,314 ms** in the second storm |
-| Cold sleeps | **Twice a node still held a stack's log** 15 s after its seal. The cause is not known |
+| Cold sleeps | **Twice a node still held a stack's log** 15 s after its seal. [Two causes](../bugs/fixed/follower-holds-log.md) were found later |
 | Orders with no fault in force | **One deploy found too few replicas**, while tasks waited for the disk 88% of the time. That ended its machine's load, so `durable` reports three stacks as never audited |
 
 Six more cold sleeps failed with "a node holds /dev/null". By reading, that is the driver's mistake: a stack that it adopts has no ID yet, and every path contains the empty one.

@@ -29,7 +29,8 @@ The table of verbs made 1,264 cuts and found [one bug](../bugs/fixed/cut-first-d
 
 ## Leads
 
-- An entry gave four 502s in one of 40 orderly stops beside a paused node.
+- An entry gave four 502s in one of 40 orderly stops beside a paused node. Later, on five nodes, 98 stops beside a pause of 4 s failed no request. Beside one of 12 s, 8 of 48 gave 502s.
+  In all eight both nodes were replicas of the stack, so it lost its quorum with requests inside.
 - A restore of 20,000 files at the top of `/data` held or refused requests for 11 s.
 - `* * */2 * 1` is called on either day, where Debian's cron wants both.
 - After a static maintenance page, an app's next deploy has lost its `--persist`.

@@ -18,6 +18,7 @@ Copying the image ahead of the move was considered. It would shorten the hold, b
 Boots after a crash or a new kernel are now [done ahead](../../design/booting-ahead.md) of the visitor.
 
 **Still open.** A slow boot that a visitor does meet: after `--no-start`, in the first minutes after a crash, in a deploy on a fixed port, a restore or a renewal. Nobody knows that it will end, so the request is refused in time.
+For a release that has never run no rule can do better: at 4.5 s it looks like one that never listens, whose 503 is due. One that has booted before could be waited for, at the price of a 504 if it then fails. That was not tried.
 
 **Tests.** `TestARequestWaitsOutAPlannedHandOver` and `TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum`. `load/slow_boot_refuses.py` in `test/known` shows what is open, and is expected to fail.
 

@@ -23,6 +23,7 @@ That work also skipped unchanged blocks and read ahead. Neither was needed for t
 
 With the home dead, nothing can commit until the second replica has what it missed, since a write must be on two disks. After an import of 4 GB that took 14.5 s.
 Exempting the diff from pacing gave 11.5 s, in one run each. That is no bound either, and a node that returns would then slow the wakes beside it, so it was left out.
+Only a replica that stores new entries before it has the older data would give a bound. That changes what a vote vouches for, and was not tried.
 
 A wake waits up to 20 s for kept files. To boot sooner would meet the deadline, and lose the cache. The two unexplained runs were not repeated.
 

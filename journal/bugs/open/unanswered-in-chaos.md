@@ -19,5 +19,8 @@ The life cycle is not the likely cause: in `TestPlannedStepsUnderFaults` every c
 One replica's disk had just been rolled back, and the home was being drained. Other requests of those seconds were answered after 25 s, or got 502 when the stack lost its quorum. That is [the wait behind slow commits](../fixed/stuck-disk-hangs.md), which had no limit.
 The checker used to excuse any silence of a node that had been paused. `ends` no longer does, and found no request that a resumed node left unanswered.
 
-**Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. It has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.
+**Under a CPU quota** the script below shows it. With 15% of a core for each node, 106 of 5,538 requests took over 45 s, and all had ended by 70 s: 58 with 200, 30 with 504, 15 with 502 and 3 with a broken connection.
+Of the eleven that were looked at, all began within half a minute of an orderly stop's order, and [a hand-over holds requests](starved-hand-over-refuses.md) for up to two minutes. With 30% the slowest of 3,289 took 24 s. Nothing was changed for it.
+
+**Test.** `cluster/request_unanswered.py` in `test/known` kills, pauses and restarts two nodes at a time, under apps that keep falling asleep. Without a quota it has not shown the bug: at a load of about 90 the slowest of 2,850 requests ended after 6.9 s.
 With its patience cut to 3 s it did report some. In `test/chaos` such a request breaks `outcomes`, and fails the test.

@@ -183,8 +183,10 @@ func (c *Core) At(now time.Time) { c.now = now }
 
 // Pin says whether anyone on this node is using the replica.
 func (c *Core) Pin(pinned bool) {
-	if c.reign != nil && pinned != c.pinned {
-		c.reign.announced = false
+	if r := c.reign; r != nil && pinned != c.pinned {
+		if r.announced, r.unpinned = false, !pinned; r.unpinned && r.tickWait > maxBusyTick {
+			r.tickAt, r.tickWait = time.Time{}, maxBusyTick // or it could rest before its next tick
+		}
 	}
 	c.pinned, c.activeAt = pinned, c.now
 }

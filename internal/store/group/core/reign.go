@@ -28,6 +28,7 @@ type reign struct {
 	others    []peer.ID // sorted
 	followers map[peer.ID]*follower
 	announced bool // the followers have been told that all is settled
+	unpinned  bool // they have yet to be told that it is no longer in use
 
 	tickAt   time.Time
 	tickWait time.Duration
@@ -172,7 +173,12 @@ func (c *Core) tick() {
 	if !unsettled && !r.announced {
 		c.broadcast(wire.Message{Kind: wire.Confirm}) // carries the floor, so that followers can cut their logs
 		r.announced = true
+	} else if r.unpinned { // a straggler may never let it settle
+		for _, id := range slices.DeleteFunc(slices.Clone(r.others), c.lagging) {
+			c.send(id, wire.Message{Kind: wire.Confirm})
+		}
 	}
+	r.unpinned = false
 	switch {
 	case r.answered:
 		r.tickWait = minTick
