@@ -686,6 +686,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
+| [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
