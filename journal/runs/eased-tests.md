@@ -6,7 +6,7 @@ The verdicts are those of a second reader, a model that wrote none of these chan
 
 | Test | At `193cba1` | At `62b2aab3` | Now | Verdict |
 |---|---|---|---|---|
-| A freeze in unit tests | 2 s | 2 s of calm time | Unchanged | **Looser** |
+| A freeze in unit tests | 2 s | 2 s of calm time | Also, however busy the machine is, 2 s of the tracer's own work and needless pauses | Was **looser**. The change has had no second reader |
 | Tests and clusters at once | All of a package | A quarter, and two | Unchanged | **Looser**: no test with a quota stands in |
 | The fleet's fault | Silence, 217 s, no miss | Resets, up to 266.5 s, some misses | `scripts/check-fleet` has the old terms, on one machine | As strict. [Its second run missed only `wake-time`](fleet-on-old-terms.md) |
 | The fleet's cold sleeps | Checked in full | Weakened for the one whole run | Checked in full in that script | As strict. None failed in the second run |
@@ -20,7 +20,7 @@ The verdicts are those of a second reader, a model that wrote none of these chan
 | The checker's excuses | | New ones for floods, reboots and jobs | [Two more](../design/checker-kinds.md), for new loads | Accepted: neither applies to a test in CI |
 | Three removed guards | No cases | Any of 100 seeds may catch them | That seed must also pass with its guard | Stricter, by reading |
 | Three tests of `cluster` on a quarter of a core | | 11 of 12 | 9 of 10: the full node's 5 of 5, the wiped disks' 3 of 3, `TestRepairLeavesATenthOfADisk` 1 of 2 | **Not fixed** |
-| `TestCleanStops` | 2 s for a freeze | Calm time | Unchanged | **Looser** |
+| `TestCleanStops` | 2 s for a freeze | Calm time | As for any freeze, above | Likewise |
 | Scripts of open bugs in CI | Two | None | Those that take under a minute and starve nothing. An empty list fails. Five may pass there without showing their bug, and must show it under `long` | Accepted earlier |
 | A script whose bug does not show | It passed, and said so | Five skipped | It passes, and says so | Accepted earlier |
 | Deadlines in the chaos tests | Six ignored | Ten ignored | [Judged](../bugs/fixed/chaos-ignores-checks.md), but `wake-time` never fails, and a starved second excuses six. The seed is still 1 | Accepted earlier. Misses are planted in a record, and under `long` in real nodes |

@@ -18,13 +18,21 @@ const freezeTimeout = 2 * time.Second
 
 type timerKey struct{}
 
-// FreezeTimer is like context.WithTimeoutCause.
-type FreezeTimer func(context.Context, time.Duration, error) (context.Context, context.CancelFunc)
+// FreezeTimer is like context.WithTimeoutCause, for the freeze of a stub's tree.
+type FreezeTimer func(context.Context, *stub.Init, time.Duration, error) (context.Context, context.CancelFunc)
 
 // WithFreezeTimer has timer count freezeTimeout in the freezes under the returned context. It is for callers
 // that must tell a slow freeze from one that a busy machine has slowed.
 func WithFreezeTimer(ctx context.Context, timer FreezeTimer) context.Context {
 	return context.WithValue(ctx, timerKey{}, timer)
+}
+
+func withFreezeTimeout(ctx context.Context, init *stub.Init) (context.Context, context.CancelFunc) {
+	cause := fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout)
+	if timer, isSet := ctx.Value(timerKey{}).(FreezeTimer); isSet {
+		return timer(ctx, init, freezeTimeout, cause)
+	}
+	return context.WithTimeoutCause(ctx, freezeTimeout, cause)
 }
 
 // ErrThawed is returned by a Save whose tree was thawed before it finished.
@@ -58,11 +66,7 @@ func Freeze(ctx context.Context, init *stub.Init, served *pager.Pager) (*Frozen,
 }
 
 func freeze(ctx context.Context, init *stub.Init, served *pager.Pager, usage *Usage) (*Frozen, error) {
-	withTimeout, isSet := ctx.Value(timerKey{}).(FreezeTimer)
-	if !isSet {
-		withTimeout = context.WithTimeoutCause
-	}
-	ctx, cancel := withTimeout(ctx, freezeTimeout, fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout))
+	ctx, cancel := withFreezeTimeout(ctx, init)
 	defer cancel()
 	transfersDue := time.Now().Add(transferPatience)
 	var first []int

@@ -74,7 +74,8 @@ A node gives such a freeze up, so that an app is not held half stopped, and trie
 | Count only the polls' own pauses towards the 2 s | An app on a starved node would be held for longer |
 | Let the tests try again, as a node does | A freeze that hangs now and then would pass |
 | Give a test's freeze a minute (`e6330a71`) | One of 2 to 60 s would pass even on an idle machine |
-| Count only calm time towards the 2 s, for up to a minute | Chosen, after [a second reading](../../runs/second-reading.md) |
+| Count only calm time towards the 2 s, for up to a minute | Chosen, after [a second reading](../../runs/second-reading.md). But at a load of 85, a freeze with a planted delay of 5 s passed 3 times of 3 |
+| Also count the tracer's processor time, and its pauses while no thread of the tree is at work | Added. That freeze now fails after 2.4 to 2.8 s. A tracer that waits for a lock is still excused on a busy machine |
 
 `TestAFreezeThatCannotFinishIsAbandoned` and all tests of real nodes keep the 2 s.
 

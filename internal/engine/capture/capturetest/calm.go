@@ -7,19 +7,20 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"tidewell/internal/engine/stub"
 	"tidewell/internal/wait"
 )
 
 // Pressure is a mean over the cores, so calmShare is less than one starved core of 32.
 const calmStep, calmShare = 100 * time.Millisecond, 0.02
 
-// WithCalmTimeout is a capture.FreezeTimer that counts only the time in which the machine keeps nobody waiting.
-// However busy that is, it gives no longer than an answer has.
-func WithCalmTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
-	return withCalmTimeout(ctx, timeout, cause, stalledSeconds)
+// WithCalmTimeout is a capture.FreezeTimer that counts the time in which the machine keeps nobody waiting, and
+// otherwise only the freeze's own work and pauses. However busy the machine is, it gives no longer than an answer has.
+func WithCalmTimeout(ctx context.Context, init *stub.Init, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
+	return withCalmTimeout(ctx, timeout, cause, stalledSeconds, (&freezeWatch{initPID: init.PID(), ran: map[int]time.Duration{}}).ownPartOfStep)
 }
 
-func withCalmTimeout(ctx context.Context, timeout time.Duration, cause error, stalled func() float64) (context.Context, context.CancelFunc) {
+func withCalmTimeout(ctx context.Context, timeout time.Duration, cause error, stalled func() float64, own func() time.Duration) (context.Context, context.CancelFunc) {
 	ctx, expire := context.WithCancelCause(ctx)
 	ctx, cancel := context.WithTimeoutCause(ctx, answerTimeout, cause)
 	go func() {
@@ -29,6 +30,8 @@ func withCalmTimeout(ctx context.Context, timeout time.Duration, cause error, st
 			now := stalled()
 			if now-before < calmShare*calmStep.Seconds() {
 				timeout -= calmStep
+			} else {
+				timeout -= own()
 			}
 			before = now
 		}
