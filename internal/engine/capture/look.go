@@ -19,7 +19,7 @@ const peerPatience = 5 * time.Millisecond
 // After ErrInTransfer the thread may be seized, until the tracing thread ends.
 func (s *stopper) interruptOutsideTransfer(ctx context.Context, tid int) (failure error) {
 	l := &s.look
-	l.tid, l.seized = tid, false
+	l.tid, l.seized, l.rest, l.hasReadRest = tid, false, rest{}, false
 	defer func() { l.leftOneSeized = l.leftOneSeized || l.seized && failure != nil }()
 	for pause := newBackoff(ctx, s.init); ; {
 		err := onProcessorOf(tid, l.interrupt)
@@ -65,8 +65,9 @@ type look struct {
 	processors    unix.CPUSet // the thread's own
 	call, stack   sight       // stack only if it is runnable
 	rest          rest        // only in a call that hides its time left
-	slips         []slip      // of all threads so far
-	leftOneSeized bool        // likewise: without asking it to stop
+	hasReadRest   bool
+	slips         []slip // of all threads so far
+	leftOneSeized bool   // likewise: without asking it to stop
 }
 
 // patience is longer with a thread that needs only a processor, and no peer.
@@ -106,17 +107,25 @@ func (s *sight) open(tid int, name string) (err error) {
 
 func (s *sight) close() { _ = unix.Close(s.fd) }
 
+// readRest comes once, and before the judgement: a short sleep would be over by its end.
+func (l *look) readRest() {
+	if l.hasReadRest {
+		return
+	}
+	l.hasReadRest = true
+	if text, err := proc.Read(l.tid, "syscall"); err == nil && mayBeMarked(parseCall(l.tid, text).number) {
+		l.rest = restOf(l.tid)
+	}
+}
+
 // interrupt judges the thread at leisure. Only the proof that it has not moved since needs it held.
 func (l *look) interrupt(here *unix.CPUSet) error {
+	l.readRest()
 	defer l.call.close()
 	if err := l.call.open(l.tid, "syscall"); err != nil {
 		return err
-	}
-	l.rest = rest{}
-	if call := parseCall(l.tid, l.call.text); call.isTransfer() {
+	} else if parseCall(l.tid, l.call.text).isTransfer() {
 		return ErrInTransfer
-	} else if mayBeMarked(call.number) {
-		l.rest = restOf(l.tid)
 	}
 	if l.call.text == runnable {
 		defer l.stack.close()

@@ -13,4 +13,4 @@ We first blamed the new wait for blocked threads, which was being tested.
 
 **Cost.** One more request for each thread at a thaw.
 
-**Test.** `TestAnExecDuringTheThawDoesNotKillItsProcess`.
+**Test.** `TestAnExecDuringTheThawDoesNotKillItsProcess`. With a quarter of its rounds it failed 1 run of 3 before. The program above now survived 4,588 freezes.
