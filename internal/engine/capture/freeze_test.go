@@ -216,3 +216,12 @@ print(input())`)
 	part.Freeze().Thaw()
 	require.Equal(t, "alive", part.Ask("alive"))
 }
+
+func TestARequestToStopThatAnExecLosesIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "calls"), "execs", "first")
+	for i := range 100 {
+		part.Freeze().Thaw()
+		time.Sleep(time.Duration(i%5) * time.Millisecond) // to meet each moment of its life
+	}
+}

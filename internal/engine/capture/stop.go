@@ -176,8 +176,8 @@ func (s *stopper) awaitThreads(pause *backoff, p *tracedProcess) error {
 			return nil
 		}
 		if pause.delay == slowestPoll {
-			// A dead leader is not reported while its other threads are traced.
-			if state, err := proc.Status(p.pid); err != nil || hasExited(state) {
+			// A dead leader is not reported while its other threads are traced. One that was in an exec can lose its request.
+			if state := (&tracee{tid: p.pid}).state(); strings.Contains("ZX", state) || state == "S" && !p.threads[0].letRun {
 				return errTreeChanged
 			}
 		}
