@@ -16,10 +16,13 @@ import (
 // freezeTimeout bounds how long part of a tree is stopped while the rest will not stop.
 const freezeTimeout = 2 * time.Second
 
-type timerKey struct{}
+type (
+	timerKey struct{}
+	stubKey  struct{}
+)
 
-// FreezeTimer is like context.WithTimeoutCause, for the freeze of a stub's tree.
-type FreezeTimer func(context.Context, *stub.Init, time.Duration, error) (context.Context, context.CancelFunc)
+// FreezeTimer is like context.WithTimeoutCause.
+type FreezeTimer func(context.Context, time.Duration, error) (context.Context, context.CancelFunc)
 
 // WithFreezeTimer has timer count freezeTimeout in the freezes under the returned context. It is for callers
 // that must tell a slow freeze from one that a busy machine has slowed.
@@ -27,10 +30,13 @@ func WithFreezeTimer(ctx context.Context, timer FreezeTimer) context.Context {
 	return context.WithValue(ctx, timerKey{}, timer)
 }
 
+// StubOf takes the context that a FreezeTimer was given, and returns the stub whose tree is being frozen.
+func StubOf(ctx context.Context) *stub.Init { return ctx.Value(stubKey{}).(*stub.Init) }
+
 func withFreezeTimeout(ctx context.Context, init *stub.Init) (context.Context, context.CancelFunc) {
 	cause := fmt.Errorf("%w: a process did not stop within %v", ErrBusy, freezeTimeout)
 	if timer, isSet := ctx.Value(timerKey{}).(FreezeTimer); isSet {
-		return timer(ctx, init, freezeTimeout, cause)
+		return timer(context.WithValue(ctx, stubKey{}, init), freezeTimeout, cause)
 	}
 	return context.WithTimeoutCause(ctx, freezeTimeout, cause)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/wait"
 )
 
@@ -16,8 +16,8 @@ const calmStep, calmShare = 100 * time.Millisecond, 0.02
 
 // WithCalmTimeout is a capture.FreezeTimer that counts the time in which the machine keeps nobody waiting, and
 // otherwise only the freeze's own work and pauses. However busy the machine is, it gives no longer than an answer has.
-func WithCalmTimeout(ctx context.Context, init *stub.Init, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
-	return withCalmTimeout(ctx, timeout, cause, stalledSeconds, (&freezeWatch{initPID: init.PID(), ran: map[int]time.Duration{}}).ownPartOfStep)
+func WithCalmTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
+	return withCalmTimeout(ctx, timeout, cause, stalledSeconds, (&freezeWatch{initPID: capture.StubOf(ctx).PID(), ran: map[int]time.Duration{}}).ownPartOfStep)
 }
 
 func withCalmTimeout(ctx context.Context, timeout time.Duration, cause error, stalled func() float64, own func() time.Duration) (context.Context, context.CancelFunc) {
