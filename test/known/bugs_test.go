@@ -13,6 +13,7 @@ var bugs = []bug{
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", quick},
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", quick},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", racy},
+	{"images/throttled_crowd.py", "../fixed/throttled-crowd-cannot-sleep.md", fixed},
 	{"load/pool_keeps_growing.py", "pool-grows.md", racy},
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", quick},
 	{"load/stalled_disk_refuses.py", "stalled-disk-looks-like-overload.md", fixed},

@@ -65,6 +65,15 @@ while input() == "":
 	known.Race(t, "waits-end-late", func(t known.T) { require.Equal(t, "False", part.Ask("")) })
 }
 
+func TestASigtimedwaitFallsDueAfterTheWake(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, compile(t, "waits"), "sigtimedwait")
+	awaitRest(t, part)
+	oversleep(t, part, time.Hour-time.Second)
+	time.Sleep(2 * time.Second) // the passing of time is what is tested
+	known.Race(t, "waits-end-late", func(t known.T) { require.Equal(t, "sigtimedwait ", part.Ask("")) })
+}
+
 func TestAnOpenTemporaryFileAfterVeryManyOthersCanBeSaved(t *testing.T) {
 	t.Parallel()
 	part := bootReady(t, "/usr/bin/python3", "-uc", `

@@ -26,8 +26,8 @@ var markedCalls = [1 << markCallBits]uint64{
 	unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SEMTIMEDOP, unix.SYS_IO_GETEVENTS, notInSyscall,
 }
 
-// needsAlarm reports whether a marked call has no restart_syscall.
-func needsAlarm(call uint64) bool { return slices.Contains(repeatable, call) }
+// startsOver reports whether a marked call has no restart_syscall.
+func startsOver(call uint64) bool { return slices.Contains(repeatable, call) }
 
 func (m restartMark) call() uint64 { return markedCalls[m&(1<<markCallBits-1)] }
 
@@ -37,7 +37,7 @@ func (m restartMark) waited() time.Duration {
 }
 
 func (m restartMark) number() uint64 {
-	if needsAlarm(m.call()) {
+	if startsOver(m.call()) {
 		return uint64(m)<<32 | m.call()
 	}
 	return uint64(m)<<32 | unix.SYS_RESTART_SYSCALL
@@ -80,7 +80,7 @@ func (t *tracee) takeMark() {
 	if t.mark = markIn(r.Orig_rax); t.mark != 0 {
 		r.Orig_rax = t.mark.call()
 	}
-	if r.Rax == negated(restartFromBlock) || r.Rax == negated(uint64(unix.EINTR)) && needsAlarm(r.Orig_rax) {
+	if r.Rax == negated(restartFromBlock) || r.Rax == negated(uint64(unix.EINTR)) && startsOver(r.Orig_rax) {
 		t.mark = cmp.Or(t.mark, newMark(r, 0))
 	} else if r.Rax != negated(restartIfUnhandled) {
 		t.mark = 0
@@ -103,7 +103,14 @@ func (s *saver) timesWaited() map[int]time.Duration {
 	return waited
 }
 
-// setDeadline sees to it that a stopped thread's marked call ends when it is due.
+// endIfDue takes a stopped thread whose call is about to start over. It ends the call if its time is up, or else marks it.
+func (t *tracee) endIfDue(waited time.Duration) {
+	if t.shortenWait(waited); enteringCall(t.regs).Orig_rax != notInSyscall {
+		t.regs.Orig_rax = newMark(&t.regs, waited).number()
+	}
+}
+
+// setDeadline sees to it that a stopped thread's marked call counts the time that it has waited.
 func (u *usher) setDeadline(t *guest, waitedBefore time.Duration) error {
 	waited, shortened, limit := waitedBefore+u.absence.counted(), t.regs, timeoutOf(t.regs)
 	mark := newMark(&t.regs, waited)
@@ -114,8 +121,8 @@ func (u *usher) setDeadline(t *guest, waitedBefore time.Duration) error {
 	switch {
 	case mark == 0 || enteringCall(t.regs).Orig_rax == notInSyscall:
 		return nil
-	case needsAlarm(mark.call()):
-		t.endWhenDue(u.init, waited, 0)
+	case startsOver(mark.call()):
+		t.endIfDue(waited)
 		return nil
 	case mark.call() == unix.SYS_POLL:
 		shortened.Rdx = uint64(max(int64(int32(shortened.Rdx))-waited.Milliseconds(), 0))

@@ -16,7 +16,7 @@ func TestAMarkedWaitIsKnownAtEachStepOfItsRestart(t *testing.T) {
 		want := unix.PtraceRegs{Orig_rax: call, Rax: negated(restartIfUnhandled), Rip: at + syscallBytes, Rsi: 8, Rdx: 8, R10: 8, R8: 8}
 		mark := newMark(&want, time.Minute)
 		number, interrupted := mark.number(), negated(restartFromBlock)
-		if needsAlarm(call) {
+		if startsOver(call) {
 			interrupted = negated(uint64(unix.EINTR))
 		}
 		for step, r := range map[string][3]uint64{

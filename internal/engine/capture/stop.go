@@ -56,7 +56,6 @@ type stopper struct {
 	leaderlessSince time.Time
 	waits           timedWaits // may be nil
 	look            look
-	alarms          int       // that have rung for the one call that it stops; 0 in a freeze
 	held            []*tracee // that are yet to be let go
 	beganTicks      uint64
 	first           []int // the threads that earlier tries found in a transfer, and their processes; the latest first

@@ -82,8 +82,8 @@ func (s *stopper) letGo(t *tracee) bool {
 	}
 	if t.inWait {
 		t.regs = s.waits[t.tid]
-	} else if needsAlarm(t.mark.call()) {
-		t.endWhenDue(s.init, time.Since(t.waitBegan), s.alarms)
+	} else if startsOver(t.mark.call()) {
+		t.endIfDue(time.Since(t.waitBegan))
 	} else if t.mark != 0 {
 		t.regs.Orig_rax = newMark(&t.regs, time.Since(t.waitBegan)).number()
 	}

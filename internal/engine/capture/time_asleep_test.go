@@ -104,7 +104,7 @@ func TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo(t *testing.T) {
 
 func TestWaitsThatHideTheirTimeLeftFallDueAfterTheWake(t *testing.T) {
 	t.Parallel()
-	ways := strings.Fields("poll usleep sigtimedwait inline-usleep inline-sigtimedwait")
+	ways := strings.Fields("poll usleep inline-usleep")
 	for thaws := range 2 {
 		part := bootReady(t, append([]string{compile(t, "waits")}, ways...)...)
 		awaitRest(t, part)

@@ -15,4 +15,4 @@ The script's 12 sleeps then all kept the app's memory. Most took 0.5 s, but each
 
 **Cost.** One more read of each thread's list of children at a freeze. Not measured.
 
-**Test.** `TestABusyCrowdUnderASmallQuotaSleepsAsAnImage`. [A node that is itself starved](../open/starved-node-sleeps-late.md) can still miss the 2 s.
+**Tests.** `TestABusyCrowdUnderASmallQuotaSleepsAsAnImage`, and `images/throttled_crowd.py` in `test/known`. [A node that is itself starved](../open/starved-node-sleeps-late.md) can still miss the 2 s.

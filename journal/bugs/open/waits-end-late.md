@@ -1,4 +1,4 @@
-# A `poll` that was woken in vain before a sleep can end late, and so, rarely, can `usleep` and `sigtimedwait`.
+# `sigtimedwait` and `semtimedop` can end late after a sleep, and so can a `poll` that was woken in vain.
 
 Status: partly fixed. Rank B.
 
@@ -11,14 +11,15 @@ Status: partly fixed. Rank B.
 | The time asleep | The [mark that `poll` carries](../fixed/poll-changes-register.md) now counts it for all three, and for `semtimedop` and `io_getevents` |
 | The time awake | `se.exec_start` in `/proc/TID/sched` says when the thread last ran. [That had failed](../fixed/interrupted-calls.md) on the processors' different clocks, but a freeze now sits on the thread's own |
 | `usleep` | The wake makes the call for the time left, with the top of the stopped thread's stack lent to hold it |
-| `sigtimedwait` and its like | They have no `restart_syscall`, so the node stops the thread once more when it is due, and ends the call. That also mends them after a survey |
+| `sigtimedwait` and its like | They have no `restart_syscall`, and start over. The first wake or thaw after their time is up ends them |
 
-For the last we weighed `EINTR`, which `SIGSTOP` gives and programs may not expect, and changing the caller's timeout, which may be shared or read-only.
+For the last we landed an alarm, by which the node stopped the thread when it was due, and undid it. A tester showed that while one thread is traced, an ignored `SIGCHLD` fails another's call with `EINTR`.
+It also missed waits that fell due just after the wake, and took 400 of them from 71 ms to 369. We also weighed `EINTR`, which `SIGSTOP` gives and programs may not expect, and changing the caller's timeout, which may be shared or read-only.
 
-**Cost.** Six more reads in `/proc` at a freeze for each thread in such a call, three more stops at a wake for one in a long `usleep`, and a goroutine for one in `sigtimedwait`. Not measured.
+**Cost.** More reads in `/proc` at a freeze, and three more stops at a wake for a thread in a long `usleep`. At a load of 95 the tester measured median wakes of 40 ms against 23 at `62b2aab3` with 50 such threads, and 214 against 96 with 400.
 
 **What remains.** The time awake is a lower bound, so a call can be late by up to that time. Of 18,000 readings on three crowded processors, whose clocks were 3.7 s apart, none was too long and 3 were missing.
 The count starts anew when a `poll` is woken and finds nothing, and a kernel before 6.15 without `CONFIG_SCHED_DEBUG` has none. The deadline itself is in the task's `restart_block`, which no call or file shows.
 
 **Tests.** `TestWaitsAndTimersEndWhenTheyAreDue`, `TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo`, `TestWaitsThatHideTheirTimeLeftFallDueAfterTheWake`.
-`TestAPollThatWasWokenInVainEndsWhenItIsDue` is expected to fail.
+`TestAPollThatWasWokenInVainEndsWhenItIsDue` and `TestASigtimedwaitFallsDueAfterTheWake` are expected to fail.
