@@ -19,7 +19,7 @@ const peerPatience = 5 * time.Millisecond
 // After ErrInTransfer the thread may be seized, until the tracing thread ends.
 func (s *stopper) interruptOutsideTransfer(ctx context.Context, tid int) (failure error) {
 	l := &s.look
-	l.tid, l.seized, l.rest, l.hasReadRest = tid, false, rest{}, false
+	l.tid, l.seized, l.hasReadRest = tid, false, false
 	defer func() { l.leftOneSeized = l.leftOneSeized || l.seized && failure != nil }()
 	for pause := newBackoff(ctx, s.init); ; {
 		err := onProcessorOf(tid, l.interrupt)
@@ -65,6 +65,7 @@ type look struct {
 	processors    unix.CPUSet // the thread's own
 	call, stack   sight       // stack only if it is runnable
 	rest          rest        // only in a call that hides its time left
+	restarted     restarted
 	hasReadRest   bool
 	slips         []slip // of all threads so far
 	leftOneSeized bool   // likewise: without asking it to stop
@@ -112,9 +113,14 @@ func (l *look) readRest() {
 	if l.hasReadRest {
 		return
 	}
-	l.hasReadRest = true
-	if text, err := proc.Read(l.tid, "syscall"); err == nil && mayBeMarked(parseCall(l.tid, text).number) {
+	l.hasReadRest, l.rest, l.restarted = true, rest{}, restarted{}
+	text, _ := proc.Read(l.tid, "syscall") // none if it is gone
+	call := parseCall(l.tid, text).number
+	if mayBeMarked(call) {
 		l.rest = restOf(l.tid)
+	}
+	if call == unix.SYS_RESTART_SYSCALL {
+		l.restarted = restartedOf(l.tid)
 	}
 }
 

@@ -40,6 +40,7 @@ type tracee struct {
 	mark       restartMark // of the call in regs
 	waitBegan  time.Time   // of a marked call, or later
 	rest       rest        // when it was interrupted
+	restarted  restarted   // likewise
 	tid        int
 	stopped    bool
 	jobStopped bool            // by a signal such as SIGSTOP
@@ -221,6 +222,7 @@ func (s *stopper) pollStop(t *tracee) error {
 		// If this fails it is being killed, which checkStopped will find.
 		t.stopped, t.jobStopped = true, stop.StopSignal() != unix.SIGTRAP
 		_ = unix.PtraceGetRegs(t.tid, &t.regs)
+		t.restarted.putBack(t.tid, &t.regs)
 		t.takeMark()
 		t.inWait = t.mark == 0 && s.waits.note(t.tid, &t.regs)
 		settleSystemCall(&t.regs)

@@ -91,7 +91,7 @@ func (s *stopper) askThreads(ctx context.Context, p *tracedProcess) error {
 		} else if err != nil {
 			return err
 		}
-		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid, rest: s.look.rest, wasForking: s.look.isForking()})
+		p.threads = slices.Insert(p.threads, known, &tracee{tid: tid, rest: s.look.rest, restarted: s.look.restarted, wasForking: s.look.isForking()})
 	}
 	return context.Cause(ctx)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/capture/capturetest"
 )
@@ -23,9 +24,11 @@ func oversleep(t *testing.T, part *capturetest.Part, extra time.Duration) {
 	part.WakeWith(opts).AwaitCatchUp(t.Context())
 }
 
-func awaitRest(t *testing.T, part *capturetest.Part) {
+func awaitRest(t *testing.T, part *capturetest.Part) { awaitState(t, part, "S") }
+
+func awaitState(t *testing.T, part *capturetest.Part, letter string) {
 	require.Eventually(t, func() bool {
-		return !slices.ContainsFunc(describe(t, part, "status", `State:\s\w`), func(state string) bool { return state != "State:\tS" })
+		return !slices.ContainsFunc(describe(t, part, "status", `State:\s\w`), func(state string) bool { return state != "State:\t"+letter })
 	}, time.Minute, time.Millisecond)
 }
 
@@ -201,5 +204,26 @@ func TestASleepMakesNoGoProgramCollectItsGarbage(t *testing.T) {
 			oversleep(t, part, month)
 			require.Equal(t, before, part.Ask("0"), flag)
 		}
+	}
+}
+
+func TestWaitsThatTheKernelHasRestartedGoOnAfterASleep(t *testing.T) {
+	t.Parallel()
+	ways := strings.Fields("poll nanosleep sleep usleep futex inline-usleep inline-clock")
+	for thaws := range 2 {
+		part := bootReady(t, append([]string{compile(t, "waits")}, ways...)...)
+		awaitRest(t, part)
+		require.NoError(t, part.Init.Signal(unix.SIGSTOP))
+		awaitState(t, part, "T")
+		require.NoError(t, part.Init.Signal(unix.SIGCONT))
+		awaitRest(t, part)
+		for range thaws {
+			part.Freeze().Thaw()
+		}
+		for range 3 {
+			require.Empty(t, part.Ask(""))
+			oversleep(t, part, 25*time.Minute)
+		}
+		require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
 	}
 }
