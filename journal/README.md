@@ -193,13 +193,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | partly fixed |
 | [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
+| [restarted-wait-ends-early](bugs/open/restarted-wait-ends-early.md) | B | `sleep`, `poll` or a timed futex wait can end early with `EINTR`, if a freeze meets it just as a second signal without a handler has woken it. | partly fixed |
 | [restore-leaves-durable-cache](bugs/open/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still has values from the replaced database. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
-| [waits-end-late](bugs/open/waits-end-late.md) | B | A `poll` that was woken in vain before a sleep can end late, and so, rarely, can `usleep` and `sigtimedwait`. | partly fixed |
+| [waits-end-late](bugs/open/waits-end-late.md) | B | `sigtimedwait` and `semtimedop` can end late after a sleep, and so can a `poll` that was woken in vain. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
