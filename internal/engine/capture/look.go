@@ -134,6 +134,7 @@ func (l *look) interrupt(here *unix.CPUSet) error {
 		return ErrInTransfer
 	}
 	if l.call.text == runnable {
+		l.rest, l.restarted = rest{}, restarted{} // it may have entered its next call, and not slept yet
 		defer l.stack.close()
 		if l.stack.open(l.tid, "stack") != nil || mayBeInTransfer(l.stack.text) {
 			return ErrInTransfer

@@ -3,11 +3,15 @@ package capture
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
 )
 
 func TestARunnableThreadIsJudgedByItsKernelStack(t *testing.T) {
@@ -39,4 +43,18 @@ func TestAReadOfRandomBytesThatWaitsForAPageIsATransfer(t *testing.T) {
 		call := blockedCall{tid: os.Getpid(), number: unix.SYS_READ, args: [4]uint64{uint64(file.Fd()), 0, 1 << 20}}
 		require.Equal(t, want, call.isTransfer(), path)
 	}
+}
+
+func TestWhatWasReadOfASleepIsForgottenOnceTheThreadRuns(t *testing.T) {
+	l := &look{hasReadRest: true, rest: rest{sleeps: 1}, restarted: restarted{sleeps: 1}}
+	spinner := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
+	require.NoError(t, spinner.Start())
+	t.Cleanup(func() { _ = spinner.Wait() })
+	require.Eventually(t, func() bool {
+		l.tid, l.seized = spinner.Process.Pid, false
+		_ = stub.OnOwnThread(func() error { return onProcessorOf(l.tid, l.interrupt) })
+		return l.call.text == runnable
+	}, time.Minute, time.Millisecond)
+	require.Zero(t, l.rest)
+	require.Zero(t, l.restarted)
 }

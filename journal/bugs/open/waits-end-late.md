@@ -19,6 +19,7 @@ It also missed waits that fell due just after the wake, and took 400 of them fro
 **Cost.** More reads in `/proc` at a freeze, and three more stops at a wake for a thread in a long `usleep`. At a load of 95 the tester measured median wakes of 40 ms against 23 at `62b2aab3` with 50 such threads, and 214 against 96 with 400.
 
 **What remains.** The time awake is a lower bound, so a call can be late by up to that time. Of 18,000 readings on three crowded processors, whose clocks were 3.7 s apart, none was too long and 3 were missing.
+A tester saw waits that went through many sleeps end 0.25 to 1.5 s late, most often a `nanosleep` with a remainder, which does not count its time frozen.
 The count starts anew when a `poll` is woken and finds nothing, and a kernel before 6.15 without `CONFIG_SCHED_DEBUG` has none. The deadline itself is in the task's `restart_block`, which no call or file shows.
 
 **Tests.** `TestWaitsAndTimersEndWhenTheyAreDue`, `TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo`, `TestWaitsThatHideTheirTimeLeftFallDueAfterTheWake`.
