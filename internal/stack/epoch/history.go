@@ -229,7 +229,7 @@ func (e *Epoch) dropRestingPoints(store *volume.Store) {
 		return
 	}
 	if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
-		_ = <-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit})
+		<-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit}) //nolint:errcheck // followWrites tries again
 	}
 	_ = store.Sweep()
 }
