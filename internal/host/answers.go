@@ -4,6 +4,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/host/link"
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // serversOweAnswer reports whether the database or the cache may be at work for the app.
@@ -28,6 +29,9 @@ func (in *Instance) isStarting(name app.Part) bool {
 }
 
 func (p *process) isAtWork() bool {
+	if p.unparked != nil && !wait.Closed(p.unparked) { // a parked session looks idle, whatever it has been sent
+		return true
+	}
 	for range 2 { // a session may be forked, or begin its statement, during the first look
 		for member := range p.cell.Members() {
 			if title := member.Title(); service.RunsStatement(title) || !service.IsHousekeeper(title) && member.IsAtWork() {

@@ -62,6 +62,7 @@ type process struct {
 	cell     *sandbox.Cell
 	output   *outputPipe
 	pager    *pager.Pager           // nil unless restored
+	unparked <-chan struct{}        // nil after a boot
 	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted

@@ -148,7 +148,7 @@ func (r *rebuild) run(ctx context.Context, in *Instance, name app.Part, program 
 	}
 	switch {
 	case err == nil:
-		r.proc.pager = r.restored.Pager()
+		r.proc.pager, r.proc.unparked = r.restored.Pager(), r.restored.Unparked()
 		r.proc.predatesProxy = mayPredateProxy(name, sealed) && !trustsProxy(r.proc.pager.Meta())
 		return nil
 	case r.proc == nil && (errors.Is(err, stub.ErrGone) || errors.Is(err, unix.ESRCH)): // nothing else kills a new stub

@@ -69,6 +69,7 @@ type Restored struct {
 
 	resumed      []*arrival // copies, which the usher does not change
 	catchUpLimit time.Duration
+	unparked     chan struct{}
 	catchingUp   context.Context // from Resume until the tree has caught up
 }
 
@@ -91,7 +92,7 @@ func Restore(ctx context.Context, getStub func() (*stub.Init, error), opts Resto
 		return nil, stubErr
 	}
 	phases.mark("open")
-	r := &Restored{init: init, pager: served, usher: usher{init: init, numbers: renumbering{}}, catchUpLimit: opts.CatchUpLimit}
+	r := &Restored{init: init, pager: served, usher: usher{init: init, numbers: renumbering{}}, catchUpLimit: opts.CatchUpLimit, unparked: make(chan struct{})}
 	stop := context.AfterFunc(ctx, init.Kill)
 	if err == nil {
 		err = r.rebuild(ctx, opts, phases)
@@ -161,11 +162,15 @@ func (r *Restored) Resume() {
 		}
 		go func() {
 			r.usher.run(r.catchingUp, caughtUp, &r.program.Table)
+			close(r.unparked)
 			r.workspace.close()
 			r.program = nil
 		}()
 	})
 }
+
+// Unparked is closed once no thread of a resumed tree still waits to be let back into its program.
+func (r *Restored) Unparked() <-chan struct{} { return r.unparked }
 
 // Discard kills the tree and waits until it is gone. If it was never resumed,
 // its image is as good as before.
