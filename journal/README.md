@@ -493,6 +493,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [old-shard-undoes-destroy-in-archive](bugs/fixed/old-shard-undoes-destroy-in-archive.md) | B | After a shard was recovered from an old copy, the archive undid a `destroy`. | fixed |
 | [output-lost-silently](bugs/fixed/output-lost-silently.md) | B | `env list`, `logs` and `tokens create` succeeded though their output could not be written. | fixed |
 | [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
+| [parked-database-looks-idle](bugs/fixed/parked-database-looks-idle.md) | B | On a busy node, the first request could overtake a due timer's first query. | fixed |
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
 | [pause-drops-scheduled-call](bugs/fixed/pause-drops-scheduled-call.md) | B | A pause of over a minute, or over 5 minutes without a quorum, silently dropped a daily scheduled call. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
