@@ -24,7 +24,7 @@ func (in *Instance) runDump(ctx context.Context, output io.Writer) error {
 	return err
 }
 
-// dumpUnderLocks is for a table that is truncated without pause, or locked for long. It is the second choice, since each row passes the node twice.
+// dumpUnderLocks is for a table that is truncated without pause, or locked against the order of the tables. It is the second choice, since each row passes the node twice.
 func (in *Instance) dumpUnderLocks(ctx context.Context, output io.Writer) error {
 	network, err := in.network()
 	if err != nil {

@@ -30,8 +30,10 @@ dump_needs() {
 BEGIN='BEGIN ISOLATION LEVEL REPEATABLE READ'
 TABLES="SELECT oid::regclass FROM pg_class
 	WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid"
-# A dump that holds one lock and waits for another gives way before PostgreSQL looks for a deadlock, which might end the app's transaction.
-LOCK_WAIT_MS=800
+GIVE_WAY="WITH RECURSIVE waits (dump, pid) AS (
+		SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_stat_activity WHERE application_name = 'tidewell-dump' AND wait_event_type = 'Lock'
+		UNION SELECT dump, unnest(pg_blocking_pids(pid)) FROM waits)
+	SELECT pg_cancel_backend(dump) FROM waits WHERE pid = dump;"
 OUTDATED=75 # service.OutdatedStatus
 MIGRATED=76 # service.MigratedStatus
 # Changes with whatever check_generated has found to be right.
@@ -53,19 +55,24 @@ changed_since_snapshot() {
 	if [ -n "$(sed -n "${of_schema}p" changes)" ] && schemas_kept_names; then sed "${of_schema}d" changes; else cat changes; fi
 }
 
-# Has the coprocess begin with a lock on every table. It waits for good only for the first, and a table that takes too long goes first in the next round.
+# Cancels the dump's wait if it is part of a deadlock, before PostgreSQL looks for one and may end the app's transaction.
+watch_locks() {
+	while [ -e locking ]; do echo "$GIVE_WAY" && sleep 0.02; done | ask --username="$1"
+}
+
+# Has the coprocess begin with a lock on every table. One for which it had to give way goes first in the next round.
 begin_with_locks() {
-	local tables wait_ms at state
+	local tables at state
 	ask --username="$1" --record-separator-zero --command "$TABLES" >tables && mapfile -d '' tables <tables || return
 	echo '\set ON_ERROR_STOP off' >&"${COPROC[1]}"
-	for ((wait_ms = 100; wait_ms <= LOCK_WAIT_MS; wait_ms += 10)); do
+	for _ in {1..70}; do
 		echo "$BEGIN;" >&"${COPROC[1]}"
 		for at in "${!tables[@]}"; do
-			echo "LOCK ONLY ${tables[at]} IN ACCESS SHARE MODE \; SET LOCAL lock_timeout = $wait_ms; \echo :SQLSTATE" >&"${COPROC[1]}"
+			echo "LOCK ONLY ${tables[at]} IN ACCESS SHARE MODE; \echo :SQLSTATE" >&"${COPROC[1]}"
 			read -r state <&"${COPROC[0]}" || return
 			case $state in
 			00000) continue ;;
-			55P03 | 40P01) ;;                    # too long, or a deadlock
+			57014 | 40P01) ;;                    # a deadlock
 			42P01 | 3F000) return "$OUTDATED" ;; # it is gone
 			*) return 1 ;;
 			esac
@@ -85,14 +92,18 @@ begin_with_locks() {
 # Given the port of a shared session, it locks the tables before the snapshot. In a session of its own, pg_dump would then queue behind whoever waits for those locks.
 dump_as() (
 	generators=$(ask --command "$GENERATORS") && (check_generated "$PGPORT") || exit
-	coproc ask --username="$1" --port="${2:-$PGPORT}"
+	touch locking
+	trap 'rm -f locking' EXIT
+	watch_locks "$1" &>/dev/null &
+	coproc { PGAPPNAME=tidewell-dump ask --username="$1" --port="${2:-$PGPORT}"; }
 	if [ -n "$2" ]; then begin_with_locks "$1" || exit; else echo "$BEGIN;" >&"${COPROC[1]}"; fi
 	echo 'SELECT pg_export_snapshot();' >&"${COPROC[1]}"
 	read -r snapshot <&"${COPROC[0]}" || exit
-	if [ -n "$2" ]; then source=(--port="$2"); else source=(--snapshot="$snapshot" --lock-wait-timeout="$LOCK_WAIT_MS"); fi
+	if [ -n "$2" ]; then source=--port=$2; else source=--snapshot=$snapshot; fi
 	status=0
-	pg_dump --format=custom --no-owner --no-acl --username="$1" "${source[@]}" | {
-		read -rN1 first || ! grep -qE 'statement timeout|deadlock detected' complaints || exit "$OUTDATED"
+	PGAPPNAME=tidewell-dump pg_dump --format=custom --no-owner --no-acl --username="$1" "$source" | {
+		read -rN1 first || ! grep -qE 'canceling statement|deadlock detected' complaints || exit "$OUTDATED"
+		rm locking
 		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
 		comparisons=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COMPARISONS") || exit
 		changed=$(changed_since_snapshot .) && now=$(ask --command "$GENERATORS") || exit

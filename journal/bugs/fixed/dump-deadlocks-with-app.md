@@ -6,10 +6,10 @@ Status: fixed. Rank C.
 
 **Cause.** `pg_dump`, and the node's own locking, took the tables in their order, and waited for one while they held others. PostgreSQL ends whichever side looks for the deadlock first, which could also be the app's transaction.
 
-**Fix.** A dump waits for good only while it holds nothing. For any later lock it gives way within 0.8 s, before PostgreSQL looks, and begins again with that table first. So it learns the app's order.
+**Fix.** While a dump takes its locks, a second session looks every 20 ms for a cycle of waits through it, and cancels the dump's wait. The dump begins again, in the end with that table first. So it learns the app's order.
 
-**Not chosen.** With `NOWAIT`, two loops on separate tables would keep the dump out for ever.
+**Wrong at first.** The dump gave way whenever a later lock took 0.8 s. A tester, a model, showed that five jobs on separate tables then kept it out for good, and that two shorter waits still ended the app's transaction.
 
-**Cost.** A table that stays locked for over 4 s sends the dump the slower way, through the node. An app that has already waited for most of a second can still be chosen as the victim.
+**Cost.** One more session until the dump has its locks. PostgreSQL can still choose the app, if its one look falls in the 20 ms after a cycle has closed.
 
-**Test.** `TestTablesThatAreTruncatedAgainstTheirOrderFailNeitherTheDumpNorTheApp` in `internal/host`.
+**Tests** in `internal/host`: `TestTablesThatAreTruncatedAgainstTheirOrderFailNeitherTheDumpNorTheApp` and `TestJobsThatEachLockTheirOwnTableKeepNoDumpOut`.
