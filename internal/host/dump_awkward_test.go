@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -148,26 +147,4 @@ func TestTablesThatAreTruncatedAgainstTheirOrderFailNeitherTheDumpNorTheApp(t *t
 	}
 	require.NoError(t, err)
 	require.Contains(t, rowsOf(t, &dump), "FROM stdin;\nalways\n\\.")
-}
-
-func TestJobsThatEachLockTheirOwnTableKeepNoDumpOut(t *testing.T) {
-	t.Parallel()
-	s := puppetStack(t, Options{})
-	var dumped atomic.Bool
-	var jobs sync.WaitGroup
-	for _, table := range strings.Fields("a b c d e f g h") {
-		db := s.database()
-		_, err := db.Exec(s.context(), "CREATE TABLE "+table+" ()")
-		require.NoError(t, err)
-		jobs.Go(func() {
-			for err == nil && !dumped.Load() {
-				_, err = db.Exec(s.context(), "BEGIN; LOCK "+table+"; SELECT pg_sleep(1 + random()); COMMIT")
-			}
-			assert.NoError(t, err)
-		})
-	}
-	_, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
-	dumped.Store(true)
-	jobs.Wait()
-	require.NoError(t, err)
 }

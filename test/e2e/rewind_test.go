@@ -67,6 +67,7 @@ func rewindAndUndo(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, "3", c.Tidewell("redis", name, "rpush", "queue:mail", "c"))
 	c.Tidewell(strings.Fields(undo + " --yes --keep-env")...)
 	require.Equal(t, "0", c.Tidewell("redis", name, "llen", "queue:mail"), "the cache never goes back")
+	require.Equal(t, []string{"new", "new", "old", "new"}, words())
 }
 
 func historyKeepsToItsRoom(t *testing.T, c *harness.Cluster, name string) {

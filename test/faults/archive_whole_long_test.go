@@ -52,3 +52,22 @@ func TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived(t *testing.T) {
 	after := c.Status("shop").Archive.Point
 	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, after, before) })
 }
+
+func TestAPointForTheArchiveRefusesNoUpdateOnAnAllButFullDisk(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, loneArchivingNode(t))
+	changeDisk(t, c, c.Nodes[0], "-t", "tmpfs", "-o", "size=900m", "tmpfs")
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	c.SQL("shop", "CREATE TABLE t AS SELECT generate_series(1, 10000) n")
+	runAndArchive(t, c, "true")
+	leaveFree(t, c.Nodes[0].Dir, 62<<20)
+	c.Eventually("the disk is known to be short", func() bool {
+		history, _ := c.API(c.Live()).History(c.Context(), "shop")
+		return history.ShortOfDisk
+	})
+	for range 3 {
+		c.SQL("shop", "UPDATE t SET n = n + 1")
+		c.Sleep("shop")
+	}
+	require.Equal(t, "4", c.SQL("shop", "SELECT min(n) FROM t"))
+}

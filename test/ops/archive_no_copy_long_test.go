@@ -64,6 +64,29 @@ func TestAnAppThatWasRestoredTwiceStaysDestroyed(t *testing.T) {
 	require.Len(t, listing.Apps, 1)
 }
 
+func TestADestroyedAppStaysOutOfARestoreFromTwoClustersBack(t *testing.T) {
+	t.Parallel()
+	c, archive := startArchiving(t, harness.Options{Nodes: 1})
+	var lineages []string
+	for i, word := range []string{"first", "second"} {
+		archiveWord(c, word)
+		folders, err := os.ReadDir(archive)
+		require.NoError(t, err)
+		folders = slices.DeleteFunc(folders, func(f os.DirEntry) bool { return slices.Contains(lineages, f.Name()) })
+		lineages = append(lineages, folders[0].Name())
+		c.Tidewell("domains", "add", "shop", word+".example")
+		c.Eventually("the roster is archived", func() bool {
+			listing, _ := c.API(c.Live()).ListArchive(c.Context(), client.ArchiveSource{Lineage: lineages[i], App: "shop"})
+			return len(listing.Apps) == 1 && len(listing.Apps[0].Domains) == i+1
+		})
+		c.Kill()
+		c = harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive", archive, "--archive-key-file", keyFile(t, "right")}})
+		c.Tidewell("restore-cluster", "--lineage", lineages[i])
+	}
+	c.Tidewell("destroy", "shop", "--yes")
+	require.Contains(t, c.Refused("restore-cluster", "--lineage", lineages[0]), "nothing to restore")
+}
+
 func loseNodesOfShop(t *testing.T, c *harness.Cluster, archive string) {
 	lineages, err := os.ReadDir(archive)
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -58,6 +59,7 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches
+	lastOrigins                      atomic.Pointer[readOrigins]
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }

@@ -181,19 +181,35 @@ func (a *API) originOf(ctx context.Context, id app.ID) (app.ID, error) {
 	return app.ID(entry.Value), err
 }
 
-// recallOrigins puts back those of a lost stack, which may have gone with a shard. A roster that is lost keeps no app out.
+// recallOrigins notes those of an archived stack, which another cluster or a lost shard has known.
 func (a *API) recallOrigins(ctx context.Context, lineage archive.Lineage, id app.ID) error {
-	if own, err := archive.OwnLineage(ctx, a.Cluster.Directory); err != nil || own != lineage.Name {
-		return err
+	origins, err := a.originsIn(ctx, lineage)
+	for ; err == nil && origins[id] != ""; id = origins[id] {
+		_, err = a.Cluster.Directory.Put(ctx, originKey(id), []byte(origins[id]), directory.AnyVersion)
+	}
+	return err
+}
+
+// readOrigins spares a whole restore from reading the roster for each app.
+type readOrigins struct {
+	lineage string
+	at      time.Time
+	origins map[app.ID]app.ID
+}
+
+// originsIn returns none if the roster is lost, which must keep no app out.
+func (a *API) originsIn(ctx context.Context, lineage archive.Lineage) (map[app.ID]app.ID, error) {
+	const life = 2 * time.Second
+	if last := a.lastOrigins.Load(); last != nil && last.lineage == lineage.Name && time.Since(last.at) < life {
+		return last.origins, nil
 	}
 	roster, err := lineage.Roster(ctx)
 	if errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged) {
-		return nil
+		return map[app.ID]app.ID{}, nil
+	} else if err == nil {
+		a.lastOrigins.Store(&readOrigins{lineage.Name, time.Now(), roster.RestoredFrom})
 	}
-	for ; err == nil && roster.RestoredFrom[id] != ""; id = roster.RestoredFrom[id] {
-		_, err = a.Cluster.Directory.Put(ctx, originKey(id), []byte(roster.RestoredFrom[id]), directory.AnyVersion)
-	}
-	return err
+	return roster.RestoredFrom, err
 }
 
 // unfinished is a stack's origin while its volumes are being filled.

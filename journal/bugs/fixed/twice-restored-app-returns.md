@@ -8,6 +8,8 @@ Status: fixed. Rank B.
 
 **Fix.** It follows the origins to the first. The loss that takes an app can take the shard with its origin too, so the roster keeps the origins, and a restore puts them back.
 
-**Cost.** A restore from the cluster's own lineage reads the roster once for each app.
+**Missed at first.** Only the cluster's own roster was asked, so the app still came back from the lineage two clusters back.
 
-**Test.** `TestAnAppThatWasRestoredTwiceStaysDestroyed`, with the tag `long`.
+**Cost.** During a restore each node reads the roster every 2 s.
+
+**Test.** `TestAnAppThatWasRestoredTwiceStaysDestroyed` and `TestADestroyedAppStaysOutOfARestoreFromTwoClustersBack`, with the tag `long`.

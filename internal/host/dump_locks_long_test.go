@@ -1,0 +1,36 @@
+//go:build long
+
+package host
+
+import (
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestJobsThatEachLockTheirOwnTableKeepNoDumpOut(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	var dumped atomic.Bool
+	var jobs sync.WaitGroup
+	for _, table := range strings.Fields("a b c d e f g h") {
+		db := s.database()
+		_, err := db.Exec(s.context(), "CREATE TABLE "+table+" ()")
+		require.NoError(t, err)
+		jobs.Go(func() {
+			for err == nil && !dumped.Load() {
+				_, err = db.Exec(s.context(), "BEGIN; LOCK "+table+"; SELECT pg_sleep(1 + random()); COMMIT")
+			}
+			assert.NoError(t, err)
+		})
+	}
+	_, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	dumped.Store(true)
+	jobs.Wait()
+	require.NoError(t, err)
+}
