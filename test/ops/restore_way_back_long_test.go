@@ -61,3 +61,23 @@ func TestARestoreOfManyFilesRefusesNoRequest(t *testing.T) {
 	require.NoError(t, <-ended)
 	known.Race(t, "many-files-slow-swap", func(t known.T) { require.Zero(t, refused) })
 }
+
+func TestFailedRestoresLeaveTheLastWayBack(t *testing.T) {
+	t.Parallel()
+	c, saved := harness.Start(t, harness.Options{Nodes: 1}), harness.TempDir(t)+"/saved"
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT"}), "--disk", "200M")
+	c.SQL("shop", "CREATE TABLE t (v text)")
+	c.Tidewell("run", "shop", "touch", "/data/large")
+	c.Tidewell("backup", "shop", saved)
+	c.SQL("shop", "INSERT INTO t SELECT repeat(md5(g::text), 9) FROM generate_series(1, 200000) g; CHECKPOINT")
+	c.Tidewell("run", "shop", "sh", "-c", "yes | head -c 130M >/data/large") // together over --disk
+	c.Tidewell("mark", "shop", "safe")
+	c.Tidewell("restore", "shop", saved, "--yes")
+	cut := harness.Folder(t, map[string]string{"cut.sql": "--\n-- PostgreSQL database dump\n--\nCREATE TABLE t ();\n"}) + "/cut.sql"
+	for range 2 {
+		require.Error(t, c.Command("restore", "shop", cut, "--yes").Run())
+	}
+	c.Sleep("shop")
+	c.Tidewell("rewind", "shop", "--to", "safe", "--yes")
+	require.Equal(t, "200000", c.SQL("shop", "SELECT count(*) FROM t"))
+}

@@ -23,15 +23,33 @@ type Room struct {
 }
 
 // byWorth orders points by how late they go: by rank, and then the newest first.
-// The way back from the last restore counts as a rewind's, since it may hold all of both volumes.
-func byWorth(points []Point) []Point {
+// The ways back from so many of the last restores count as a rewind's, since each may hold all of both volumes.
+func byWorth(points []Point, restores int) []Point {
 	points = slices.Clone(points)
 	slices.Reverse(points)
-	if last := slices.IndexFunc(points, func(p Point) bool { return p.Cause == app.BeforeRestore }); last >= 0 {
-		points[last].Cause = app.BeforeRewind
+	for i, p := range points {
+		if p.Cause == app.BeforeRestore && restores > 0 {
+			points[i].Cause = app.BeforeRewind
+			restores--
+		}
 	}
 	slices.SortStableFunc(points, func(a, b Point) int { return cmp.Compare(b.Cause.Rank(), a.Cause.Rank()) })
 	return points
+}
+
+// sparedRestores counts the restores whose points are outside the room: the last, which may have failed or repeated another,
+// and those before it up to the one with which they fill a room of their own.
+func (m *Machine) sparedRestores(s State, room Room) (int, error) {
+	points := slices.DeleteFunc(slices.Clone(s.History.Points), func(p Point) bool { return p.Cause != app.BeforeRestore })
+	if len(points) <= 2 {
+		return len(points), nil
+	}
+	slices.Reverse(points)
+	sums, err := m.sumPoints(s, points, room)
+	if fills := slices.IndexFunc(sums, func(sum int64) bool { return sum-sums[0] > room.Bytes }); fills >= 0 {
+		return fills + 1, err
+	}
+	return len(points), err
 }
 
 // Fit returns the points that must go for the rest to fit in a room, and what the rest take.
@@ -44,7 +62,11 @@ func (m *Machine) Fit(s State, room Room) (excess []Point, bytes int64, err erro
 	if err != nil || !s.History.mayExceed(room, bytes) {
 		return nil, bytes, err
 	}
-	points := byWorth(s.History.Points)
+	restores, err := m.sparedRestores(s, room)
+	if err != nil {
+		return nil, 0, err
+	}
+	points := byWorth(s.History.Points, restores)
 	sums, err := m.sumPoints(s, points, room)
 	if err != nil {
 		return nil, 0, err

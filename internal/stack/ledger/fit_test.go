@@ -20,7 +20,7 @@ func TestOnlyTheAppsOwnRoomDropsAMarkAndNoneDropsAWayBack(t *testing.T) {
 		for id := range dice.Uint64N(12) {
 			points = append(points, Point{ID: id + 1, Cause: causes[dice.IntN(len(causes))]})
 		}
-		points = byWorth(points)
+		points = byWorth(points, 1)
 		var sums []int64
 		var total int64
 		ofRank := map[app.Rank]int64{}
@@ -54,4 +54,19 @@ func TestReleasesThatOnlyPointsKeepCountAgainstTheRoom(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, d.History.Points[:2], excess)
 	require.EqualValues(t, 300, bytes)
+}
+
+func TestTheWaysBackFromRestoresHaveABoundedRoomOfTheirOwn(t *testing.T) {
+	d := newDiary()
+	for i := range KeptReleases + 5 {
+		release := d.next()
+		release.Bundle = fmt.Sprint("files ", i)
+		d.add(Record{Kind: KindRelease, Release: release})
+		d.point(time.Second, app.BeforeRestore, "") // only the first five hold anything
+	}
+	excess, _, err := new(Machine).Fit(d.State, Room{Bytes: 50, AutomaticBytes: 50, BundleBytes: func(digests []string) int64 {
+		return 100 * int64(len(slices.Compact(slices.Sorted(slices.Values(digests)))))
+	}})
+	require.NoError(t, err)
+	require.ElementsMatch(t, d.History.Points[:4], excess)
 }

@@ -13,7 +13,7 @@ If a short disk refuses that, the first stays, and the verb says so.
 
 **Not chosen.** With a point only at the swap, the staged data could make the disk too short for any. Exempting every restore's would let a tenant keep 200 copies.
 
-**Limits.** A write through a tunnel in the swap's last moment is in no point. The next restore, even one that fails, makes this point count again.
+**Missed.** [Writes through a tunnel](tunnel-commits-at-swap-lost.md), and [a next restore](failed-restore-drops-way-back.md).
 
 **Cost.** The point also holds the staged data, so an app may keep up to twice its two volumes more, for its history's period.
 
