@@ -86,7 +86,7 @@ type process struct {
 
 	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
 	// has taken the process's place, a channel that the last of them closes.
-	dialled map[chan struct{}]bool // each is closed with its connection
+	dialled map[chan struct{}]func() // each is closed with its connection, which its function cuts
 	drained chan struct{}
 	held    chan struct{} // unless nil, new connections wait until it is closed
 	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
@@ -132,7 +132,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 		cell.Close()
 		return nil, err
 	}
-	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]bool{}, gone: make(chan struct{})}
+	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]func(){}, gone: make(chan struct{})}
 	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}
 	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
 		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)
@@ -283,13 +283,14 @@ func (p *process) leaving() bool {
 func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
 	closed := make(chan struct{})
 	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
+	var uncut context.Context
 	p.in.mu.Lock()
 	if held := p.held; held != nil && !wait.Closed(held) {
 		p.in.mu.Unlock()
 		return nil, wait.On(ctx, held) == nil, context.Cause(ctx)
 	}
 	if retired = p.drained != nil; !retired {
-		p.dialled[closed] = true
+		uncut, p.dialled[closed] = context.WithCancel(context.Background())
 	}
 	p.in.mu.Unlock()
 	if retired {
@@ -305,7 +306,9 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 		hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
 	}
-	return &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}, false, nil
+	dialled := &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}
+	context.AfterFunc(uncut, func() { _ = dialled.Close() })
+	return dialled, false, nil
 }
 
 func (p *process) hangUp(closed chan struct{}) {

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
 	"sync/atomic"
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // A restore changes two volumes, and commits by one rename in the database's. The files that it has staged
@@ -56,6 +58,12 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 	if err := vacancy.evict(g.ctx, network); err != nil {
 		return false, err
 	}
+	if db := in.running()[app.DB]; db != nil { // what it confirmed from here on would be in no point
+		defer db.holdDials()()
+		if err := db.cutDialled(g.ctx); err != nil {
+			return false, err
+		}
+	}
 	if b.BeforeSwap != nil {
 		if err := b.BeforeSwap(g.ctx); err != nil {
 			fmt.Fprintf(b.Notes, "The point before this restore lacks what was written while it loaded: %v\n", err)
@@ -86,6 +94,20 @@ func (in *Instance) swapInBackup(g *guest, b Backup) (cameToCommit bool, err err
 		return true, err
 	}
 	return true, step(app.Web, "swap_data")
+}
+
+// cutDialled closes the node's connections to a process, such as those of tunnels.
+func (p *process) cutDialled(ctx context.Context) error {
+	p.in.mu.Lock()
+	dialled := maps.Clone(p.dialled)
+	p.in.mu.Unlock()
+	for closed, cut := range dialled {
+		cut()
+		if err := wait.On(ctx, closed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // emptyVolatileCache drops what the app has derived from the data that is being replaced. A durable cache holds data of its own.
