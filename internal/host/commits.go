@@ -24,20 +24,26 @@ const (
 )
 
 // FlushCommits has a running database write those that it has confirmed. If it cannot be told to, it gets the time to do so itself.
+// A freeze that follows at once flushes those that came in between.
 func (in *Instance) FlushCommits(ctx context.Context) {
 	if p := in.running()[app.DB]; p != nil {
 		flushCommits(ctx, pointPatience, p.dialUnlessFrozen)
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.traffic.lastServed = time.Now()
 	}
 }
 
-// flushRecentCommits spares the sleep of an idle app a session, and the pages that it would touch. It needs sleepMu.
-func (in *Instance) flushRecentCommits(ctx context.Context) {
+// unflushedDatabase returns the database if it may have such commits.
+// That spares the sleep of an idle app a session, and the pages that it would touch.
+func (in *Instance) unflushedDatabase() *process {
 	in.mu.Lock()
-	recent := len(in.guests) == 0 && (in.traffic.open > 0 || time.Since(in.traffic.lastServed) < recentWithin)
-	in.mu.Unlock()
-	if p := in.running()[app.DB]; recent && p != nil && p.frozen == nil && !p.leaving() {
-		flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return p.net.box.Probe(ctx, p.Port) })
+	defer in.mu.Unlock()
+	web := in.parts[app.Web].running
+	if web != nil && len(web.Workers) > 0 || in.traffic.open > 0 || time.Since(in.traffic.lastServed) < recentWithin {
+		return in.parts[app.DB].running
 	}
+	return nil
 }
 
 func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) {

@@ -31,7 +31,6 @@ func (in *Instance) Freeze(ctx context.Context) error {
 	defer in.sleepMu.Unlock()
 	in.sweepSessions()
 	in.liftIdleTimeout(ctx)
-	in.flushRecentCommits(ctx)
 	return in.freeze(ctx)
 }
 
@@ -67,7 +66,7 @@ func (in *Instance) tryFreeze(ctx context.Context) (culprit app.Part, _ error) {
 	if err := in.holdStarts(ctx); err != nil {
 		return "", err
 	}
-	failures := in.eachRunning(func(_ app.Part, proc *process) error { return proc.freeze(ctx) })
+	failures := in.freezeParts(ctx)
 	for _, name := range app.Parts { // the app first: it may need the others to stop
 		if err := failures[name]; err != nil {
 			in.thaw()
@@ -75,6 +74,22 @@ func (in *Instance) tryFreeze(ctx context.Context) (culprit app.Part, _ error) {
 		}
 	}
 	return "", nil
+}
+
+// freezeParts leaves a database that has commits to flush until the last, so that none can follow the flush.
+func (in *Instance) freezeParts(ctx context.Context) map[app.Part]error {
+	db := in.unflushedDatabase()
+	failures := in.eachRunning(func(_ app.Part, proc *process) error {
+		if proc == db {
+			return nil
+		}
+		return proc.freeze(ctx)
+	})
+	if db != nil && len(failures) == 0 {
+		flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
+		failures[app.DB] = db.freeze(ctx)
+	}
+	return failures
 }
 
 func isUnsupported(err error) bool {

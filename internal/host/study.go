@@ -83,7 +83,7 @@ func (s *study) forget() {
 type traffic struct {
 	open       int // requests, and others that put surveys off
 	openSince  time.Time
-	lastServed time.Time          // when a request, a tunnel or a guest last ended
+	lastServed time.Time          // when a request, a tunnel, a guest or a flush last ended
 	lastSpell  time.Duration      // for how long any were open, before the latest pause
 	lull       *time.Timer        // starts the surveys
 	stopSurvey context.CancelFunc // nil until the first

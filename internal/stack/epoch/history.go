@@ -61,10 +61,7 @@ type PendingPoint func() (ledger.Point, error)
 
 // Mark proposes a point with all that was written before the call.
 func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (PendingPoint, error) {
-	if instance := e.Running(); instance != nil {
-		instance.FlushCommits(ctx)
-	}
-	if err := e.flushVolume(ctx, app.Web); err != nil {
+	if err := e.flushConfirmed(ctx); err != nil {
 		return nil, err
 	}
 	return e.proposePoint(cause, label)
@@ -72,7 +69,7 @@ func (e *Epoch) Mark(ctx context.Context, cause app.Cause, label string) (Pendin
 
 // RenewPoint proposes a point of the present in place of an earlier one, and drops no other.
 func (e *Epoch) RenewPoint(ctx context.Context, earlier ledger.Point) (PendingPoint, error) {
-	if err := e.flushVolume(ctx, app.Web); err != nil {
+	if err := e.flushConfirmed(ctx); err != nil {
 		return nil, err
 	}
 	edit, err := e.planEdit(earlier.Cause, earlier.Label)
@@ -81,6 +78,14 @@ func (e *Epoch) RenewPoint(ctx context.Context, earlier ledger.Point) (PendingPo
 	}
 	edit.Forget, edit.Squeeze = []uint64{earlier.ID}, ledger.Squeeze{}
 	return e.proposeEdit(edit), nil
+}
+
+// flushConfirmed brings into the volumes all that the app has been told is written.
+func (e *Epoch) flushConfirmed(ctx context.Context) error {
+	if instance := e.Running(); instance != nil {
+		instance.FlushCommits(ctx)
+	}
+	return e.flushVolume(ctx, app.Web)
 }
 
 func (e *Epoch) proposePoint(cause app.Cause, label string) (PendingPoint, error) {

@@ -81,6 +81,7 @@ func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewin
 	defer cancel()
 	defer context.AfterFunc(plan.Wanted, cancel)()
 	if instance != nil {
+		instance.FlushCommits(ctx) // even if the app looks idle, since no image will have them
 		if err := e.freeze(ctx, instance); err != nil {
 			return err
 		}

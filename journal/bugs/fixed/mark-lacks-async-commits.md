@@ -12,6 +12,6 @@ Status: fixed. Rank B.
 
 **Not chosen.** `CHECKPOINT` writes every dirty page. Waiting alone would add 0.6 s to each move.
 
-**Cost.** One session at those times. An idle sleep has none. A database that hangs delays a point by 10 s and a sleep by 1 s, which then go on without the flush. The points that follow writes by themselves ask for none, and the next one has the rows. What a worker commits in the instant before a forced sleep is only in the image.
+**Cost.** One session at those times. An idle sleep has none. A database that hangs delays a point by 10 s and a sleep by 1 s, which then go on without the flush. The points that follow writes by themselves ask for none, and the next one has the rows. It [missed workers' commits](points-lack-workers-async-commits.md).
 
 **Test.** `TestPointsHoldAsynchronousCommits`.
