@@ -160,6 +160,18 @@ func TestARestoreBringsBackTheModeOfDataItself(t *testing.T) {
 	}
 }
 
+func TestAnArchiveWithNoEntryForDataLeavesItsMode(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`require("fs").chmodSync("/data", 0o2770)`)
+	var files bytes.Buffer
+	archive := tar.NewWriter(&files)
+	require.NoError(t, archive.WriteHeader(&tar.Header{Name: "sub/", Typeflag: tar.TypeDir, Mode: 0o700}))
+	require.NoError(t, archive.Close())
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(strings.NewReader(files.String()+emptyDump), files.Len(), io.Discard)))
+	require.Equal(t, fmt.Sprint(0o2770), s.eval(`require("fs").statSync("/data").mode & 0o7777`))
+}
+
 const emptyDump = "-- PostgreSQL database dump complete\n"
 
 func TestAFailedCommitLeavesNoCluster(t *testing.T) {

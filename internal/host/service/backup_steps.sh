@@ -221,6 +221,7 @@ remove() {
 stage() {
 	remove "$STAGING/$1"
 	mkdir -p "$STAGING/$1"
+	chmod --reference=/data "$STAGING/$1" # unless the archive has a mode for it
 	tar --directory="$STAGING/$1" --extract --preserve-permissions --delay-directory-restore --block-number --file=- >ending
 	chmod u+rwx "$STAGING/$1"
 }
