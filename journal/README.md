@@ -296,6 +296,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [express-script-is-published](bugs/fixed/express-script-is-published.md) | A | A site published an Express script that lay in `public`. | fixed |
+| [failed-restore-drops-way-back](bugs/fixed/failed-restore-drops-way-back.md) | A | A restore that failed dropped the way back from the last one, and every mark. | fixed |
 | [failed-rewind-comes-later](bugs/fixed/failed-rewind-comes-later.md) | A | A rewind that had failed happened seconds later | fixed |
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
 | [flask-skips-its-wsgi-file](bugs/fixed/flask-skips-its-wsgi-file.md) | A | A Flask app was started by its bare factory, without the settings of its `wsgi.py`. | fixed |
@@ -350,6 +351,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [sync-unseen-while-arming](bugs/fixed/sync-unseen-while-arming.md) | A | A `sync()` that a signal cut short went unseen, if another had come while the node's poll was being armed. | fixed |
 | [thaw-kills-exec](bugs/fixed/thaw-kills-exec.md) | A | A process with threads that called `exec` just as it was thawed was killed. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
+| [tunnel-commits-at-swap-lost](bugs/fixed/tunnel-commits-at-swap-lost.md) | A | Commits through a tunnel during a restore's swap were in no point. | fixed |
 | [twin-deploy-claims-success](bugs/fixed/twin-deploy-claims-success.md) | A | An `env set` that was lost with its node reported success, because another got its version. | fixed |
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [undecided-verb-repeated](bugs/fixed/undecided-verb-repeated.md) | A | A rewind whose outcome was unknown could be run twice | fixed |
@@ -498,6 +500,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [pause-drops-scheduled-call](bugs/fixed/pause-drops-scheduled-call.md) | B | A pause of over a minute, or over 5 minutes without a quorum, silently dropped a daily scheduled call. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
 | [pnpm-replays-install-scripts](bugs/fixed/pnpm-replays-install-scripts.md) | B | A pnpm redeploy replayed the old output of its dependencies' install scripts. | fixed |
+| [points-lack-workers-async-commits](bugs/fixed/points-lack-workers-async-commits.md) | B | Points lacked a worker's last commits with `synchronous_commit=off`. | fixed |
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [postgis-stock-rows-not-dumped](bugs/fixed/postgis-stock-rows-not-dumped.md) | B | A change to one of PostGIS's stock reference systems is in no backup. | closed |
@@ -756,6 +759,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [regain-test-guesses](bugs/fixed/regain-test-guesses.md) | C | The test of regained device numbers failed beside thousands of other mounts. | fixed |
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [repeats-swamp-slow-cluster](bugs/fixed/repeats-swamp-slow-cluster.md) | C | A slow cluster swamped itself with repeated messages. | fixed |
+| [restore-invents-root-mode](bugs/fixed/restore-invents-root-mode.md) | C | A data.tar with no entry for `./` set /data to 755. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-loses-root-mode](bugs/fixed/restore-loses-root-mode.md) | C | A restore lost the mode of /data itself. | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
