@@ -4,6 +4,7 @@ package known
 var bugs = []bug{
 	{"cluster/idle_device_taken.py", "idle-device-taken.md", racy},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},
+	{"cluster/late_home.py", "late-holder-boots.md", timed},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", unseen},
 	{"cluster/sweep_has_no_pause.py", "many-replicas-idle-cost.md", slow},
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},

@@ -49,7 +49,7 @@ Three real nodes each had a quota. Two apps got four requests a second each, thr
 
 Counting the owner's rounds of confirmation in the same way showed no gain: 4 of 8 booted, taken over in their save. It was left out.
 
-**Left.** At 4% a stop takes nearly all of its 80 s. Each held request waits at the home up to three times, once for each replica that the entry asks. A starved entry has only 0.25 s for its question. The likely cause of the third row [is fixed](../fixed/stopping-home-drops-request.md), but that run was not repeated. A home that is silent for 3 s in its copy still costs a boot; it [was one second](../fixed/late-holder-boots.md). A serving home whose log lags only for want of processors is still excused by its timers alone. [Shorter runs](../../runs/planned-steps-again.md) at a load of up to 460 still refused requests, and one lost caches.
+**Left.** At 4% a stop takes nearly all of its 80 s. Each held request waits at the home up to three times, once for each replica that the entry asks. A starved entry has only 0.25 s for its question. The likely cause of the third row [is fixed](../fixed/stopping-home-drops-request.md), but that run was not repeated. A home that is silent for 3 s in its copy still costs a boot; it [was one second](late-holder-boots.md). A serving home whose log lags only for want of processors is still excused by its timers alone. [Shorter runs](../../runs/planned-steps-again.md) at a load of up to 460 still refused requests, and one lost caches.
 
 **Test.** `internal/lab/sim/starved_test.go` has the fixed part. So have `TestAHomeThatStallsInAHandOverCostsNoBoot`, `TestARequestWaitsIfAHandOverWasLatelyReported` and `TestAnOwnTimeoutLeavesOutAStallOfTheProcess`. `TestAHomeThatStallsInAHandOverStillCostsABoot` is an expected failure, with a silence of 4 s.
 No test shows the refusals or the 502s at will. For those, run `scripts/check-promises DIR planned` on a busy machine.

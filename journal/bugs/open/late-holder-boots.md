@@ -1,6 +1,6 @@
 # After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready.
 
-Status: fixed. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** a developer, a model: 4 of 41 starts of three nodes ended in a boot, and the two that were traced had this cause.
 
@@ -13,4 +13,8 @@ That is in `offerBeforeBoot` and not in the search, since a replica may learn of
 **Cost.** If that owner never returns, the boot begins up to 5 s later after a start, and 2 s later beside a paused owner. So the first request may get a 503. A stack with a standby waits no longer than before.
 A home that is later still counts as dead: nothing tells the two apart, and a dead owner's stacks must answer within 10 s.
 
-**Test.** `TestReplicasThatHaveJustStartedWaitForTheOnlyHolder`.
+**Still open.** A tester, a model, started the home 1 to 3.5 s late on busy cores, with three apps that use PostgreSQL and Redis. 3 of 24 wakes booted, though the home was up. No committed write was lost.
+In the one that was traced, the home had claimed on an old state, revision 84 of 181, and a second later declined every ask as stuck. By its timing that is `TearDownPatience`, in the end of the failed claim.
+`askSoleHolder` asks again only after silence, so that one refusal let another replica boot the stack. No fix has been tried.
+
+**Tests.** `TestReplicasThatHaveJustStartedWaitForTheOnlyHolder`. `cluster/late_home.py` in `test/known` is expected to fail, now and then. It is a shorter form of the tester's, and did not show the bug in its one run so far.
