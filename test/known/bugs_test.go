@@ -17,6 +17,7 @@ var bugs = []bug{
 	{"images/throttled_crowd.py", "../fixed/throttled-crowd-cannot-sleep.md", fixed},
 	{"load/pool_keeps_growing.py", "pool-grows.md", racy},
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", quick},
+	{"load/equal_disks_move_stack.py", "../fixed/equal-disks-move-stack.md", fixed},
 	{"load/stalled_disk_refuses.py", "stalled-disk-looks-like-overload.md", fixed},
 	{"load/stalled_disk_refuses_slower.py", "stalled-disk-looks-like-overload.md", slow},
 	{"load/starved_entry_refuses_late.py", "late-refusals.md", timed},

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/known"
 	"tidewell/internal/stack"
 )
 
@@ -14,21 +17,41 @@ import (
 func TestHomeKeepsAStackWhoseLoadSwampsTheOtherDisksToo(t *testing.T) {
 	for _, swamped := range [][]peer.ID{{2}, {3}, {2, 3}} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
-			for _, node := range swamped {
-				for at := time.Duration(0); at < 2*time.Minute; at += 3 * time.Second {
-					defer time.AfterFunc(at, func() { l.slowSync(node, 1500*time.Millisecond) }).Stop()
-					defer time.AfterFunc(at+2*time.Second, func() { l.slowSync(node, time.Millisecond) }).Stop()
-				}
-			}
-			if stayed := l.importsOnASlowHome(); stayed != (len(swamped) == 2) {
+			defer l.swampNowAndThen(swamped...)()
+			if stayed := l.importsOnASlowHome(9 * time.Second); stayed != (len(swamped) == 2) {
 				l.Failf("with %v swamped, stayed is %t", swamped, stayed)
 			}
 		})
 	}
 }
 
-// importsOnASlowHome has node 1 take 9 s over each sync of 2 MiB, and reports whether the stack stayed.
-func (l *lifeCycleRun) importsOnASlowHome() bool {
+func TestAnImportLeavesAHungDiskBesideBusyOnes(t *testing.T) {
+	var stayed bool
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		defer l.swampNowAndThen(2, 3)()
+		stayed = l.importsOnASlowHome(time.Minute)
+	})
+	known.Bug(t, "upload-pins-hung-home", func(t known.T) { assert.False(t, stayed) })
+}
+
+func (l *lifeCycleRun) swampNowAndThen(nodes ...peer.ID) (stop func()) {
+	var timers []*time.Timer
+	for _, node := range nodes {
+		for at := time.Duration(0); at < 2*time.Minute; at += 3 * time.Second {
+			timers = append(timers,
+				time.AfterFunc(at, func() { l.slowSync(node, 1500*time.Millisecond) }),
+				time.AfterFunc(at+2*time.Second, func() { l.slowSync(node, time.Millisecond) }))
+		}
+	}
+	return func() {
+		for _, timer := range timers {
+			timer.Stop()
+		}
+	}
+}
+
+// importsOnASlowHome has node 1 take that long over each sync of 2 MiB, and reports whether the stack stayed.
+func (l *lifeCycleRun) importsOnASlowHome(syncTime time.Duration) bool {
 	home := l.Node(1).Process()
 	pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.DB})
 	if err != nil {
@@ -45,7 +68,7 @@ func (l *lifeCycleRun) importsOnASlowHome() bool {
 		batch = append(batch, make([]byte, blockBytes)...)
 	}
 	db, _ := pass.Dial(home.Ctx)
-	l.Node(1).SlowSyncs(9 * time.Second)
+	l.Node(1).SlowSyncs(syncTime)
 	for range 36 {
 		db.(*part).mount.log.Append(batch)
 		batch = rowBatch(0, 1)

@@ -19,4 +19,4 @@ Status: fixed. Rank C.
 
 **Cost.** A disk that hangs in a lone import is left after 7 s, not 4, and up to 20 s later if the others had just been swamped too. Small commits are judged as before.
 
-**Tests.** `TestHomeKeepsAStackWhoseLoadSwampsTheOtherDisksToo` and `TestAStackMovesOnlyWhenStayingCostsMore`.
+**Tests.** `TestHomeKeepsAStackWhoseLoadSwampsTheOtherDisksToo` and `TestAStackMovesOnlyWhenStayingCostsMore`, and `load/equal_disks_move_stack.py` in `test/known`.

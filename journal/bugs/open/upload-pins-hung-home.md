@@ -1,0 +1,14 @@
+# If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 25 s or more.
+
+Status: open. Rank C.
+
+**Found by** a tester, a model, at `846fa8e1`.
+
+**How it shows.** The disks write 20 MB a second, and another app stores 16 MB every 3 s. The home's disk is frozen during an upload of 4 MB. The app served again after 24.6 to 26.7 s, against 11.4 to 12.2 s at `62b2aab3`.
+Beside a neighbour that wrote without a gap it took 50 s in both, in one run each. No write was lost.
+
+**Cause.** [The fix for equally slow disks](../fixed/equal-disks-move-stack.md) takes a bulk write's lag for no proof while both other disks have lately been slow.
+
+**Why that fix stays.** Its bug cut imports and emptied caches with no disk at fault. This one takes a hung disk, and costs only time. No cure has been tried.
+
+**Test.** `TestAnImportLeavesAHungDiskBesideBusyOnes` in `internal/lab/sim`, expected to fail.

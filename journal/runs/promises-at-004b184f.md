@@ -1,0 +1,21 @@
+# The check of all promises, at `004b184f` and `846fa8e1`
+
+Topic: Tests and measurements. None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too.
+
+Two models that wrote none of the fixes ran `scripts/check-promises`, each part once, with disks in memory. The 32-core machine had other work, at a mean load of 122 and then 112, so the deadlines say little.
+
+| Commit and seed | Part | Minutes | Writes | Broken, beside `wake-time` |
+|---|---|---|---|---|
+| `004b184f`, 10177 | `faults` | 10 of 30 | 35,088 | [Four voters](../bugs/fixed/cut-move-keeps-four-voters.md) ended it. 10 refusals took up to 5.2 s, and 2 takeovers up to 13.2 s |
+| | `planned` | 30 | 102,543 | `planned`: 14 refusals |
+| | `kinds` | 30 | 30,035 | `undisturbed`: 29 refusals, 21 of them in a deploy that was cut and repeated |
+| | `calm` | 10 | 28,651 | `undisturbed`: 2 refusals |
+| | `upgrade` from `62b2aab3` | 4 | 11,676 | |
+| `846fa8e1`, 14645 | `faults` | 30 | 105,866 | |
+| `846fa8e1`, 20395 | `upgrade` | 4 | 11,600 | |
+
+The other 24 refusals came at peaks of pressure on the processors. In the first run 29 of 510 wakes took over 500 ms, and in the second 25 of 222. Several of those were held by drains.
+
+At `004b184f`, `earlier` failed one case on a 503 while all nodes still ran the earlier program. `planted` missed `mend`, so that run's transactions [could not tear](../design/checker-kinds.md).
+
+FINDSRUN
