@@ -465,7 +465,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
-| [go-namesakes](bugs/fixed/go-namesakes.md) | B | Of two Go programs with one folder name, chance picked the one that went live. | fixed |
+| [go-namesakes](bugs/open/go-namesakes.md) | B | Of two Go programs with one folder name, chance picked the one that went live. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [grants-dropped-unnamed](bugs/fixed/grants-dropped-unnamed.md) | B | A backup and its restore undid an app's `REVOKE`, and neither said so. | fixed |
 | [half-upgrade-ignores-point](bugs/fixed/half-upgrade-ignores-point.md) | B | During an upgrade, `restore-cluster --point` restored the newest point. | fixed |
@@ -482,7 +482,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
-| [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, a built app silently stopped being built. | fixed |
+| [local-install-ends-builds](bugs/open/local-install-ends-builds.md) | B | After a local `npm install`, a built app silently stopped being built. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [mark-lacks-async-commits](bugs/fixed/mark-lacks-async-commits.md) | B | A mark lacked rows that were confirmed with `synchronous_commit=off`. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
@@ -552,7 +552,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
-| [wrapper-hides-mode](bugs/fixed/wrapper-hides-mode.md) | B | `.env` overruled the file of a `--mode` that only a wrapper script passes on. | fixed |
+| [wrapper-hides-mode](bugs/open/wrapper-hides-mode.md) | B | `.env` overruled the file of a `--mode` that only a wrapper script passes on. | fixed |
 | [yarn-keeps-old-archive](bugs/fixed/yarn-keeps-old-archive.md) | B | With Yarn 1, a redeploy ran the old code of a local archive that had changed. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |

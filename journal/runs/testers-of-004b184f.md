@@ -1,6 +1,6 @@
 # Testers at `004b184f`
 
-Topic: Tests and measurements. Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed over 20 more, ten of them the fixes' own.
+Topic: Tests and measurements. Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 28 more, about half of them the fixes' own.
 
 | Part | Found | Held | Not reached |
 |---|---|---|---|
@@ -19,10 +19,13 @@ Of the earlier leads, these did not reproduce: L1 to L4, L6, L8, L10, L16, L19, 
 | The engine | 4 | An alarm for `sigtimedwait` failed other threads' calls, and was undone. A wake of 400 threads in `usleep` takes twice as long |
 | Backups, history and the archive | 6 | A dump that gave way to every lock never ended. The others were cases that the fixes had missed |
 | The cluster | 3 | Two, both kept: [a hung disk is left later](../bugs/open/upload-pins-hung-home.md), and a takeover from the only holder of the images takes 2 to 4 s more |
-| The mends of the first two rows | MENDSROW |
+| The mends of the first two rows | 2 | Taking rules back opened [two](../bugs/open/go-namesakes.md) [bugs](../bugs/open/wrapper-hides-mode.md) again in part |
 
 ## Leads
 
+- An overload that comes in waves ended with no limit and no answers, also at `62b2aab3`. Its control failed once too, on starved cores. Lifting a limit whose demand has fallen may make it likelier.
+- By reading: an app with no workers, whose own timer commits with `synchronous_commit=off` just before a sleep, has those rows in its image but not in that point.
+- sidekiq-cron: the days `7-2` get no wake, and `TZ=:Asia/Tokyo` gets one at the wrong hour.
 - Two takeovers took 10.1 and 13.2 s, with a slow disk and a cut link among the same three nodes.
 - A JDBC app's first deploy timed out once on its request for SSL. `psql` was refused once in an orderly hand-over.
 - By reading, `.next/cache` may go stale as Rails' did.

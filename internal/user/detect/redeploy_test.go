@@ -5,6 +5,8 @@ import (
 	"testing/fstest"
 
 	"github.com/stretchr/testify/assert"
+
+	"tidewell/internal/known"
 )
 
 func TestNoCacheIsUsedThatMissesAnInput(t *testing.T) {
@@ -45,5 +47,23 @@ func TestTheModeIsThatOfTheScriptsThatRun(t *testing.T) {
 		"npm run build -- --mode live": "live", "yarn plain --mode live": "live", `vite build --mode "${STAGE:-live}"`: "${STAGE:-live}",
 	} {
 		assert.Equal(t, want, sureMode(p, command), command)
+	}
+}
+
+func TestTheAlphabetPicksNoGoProgram(t *testing.T) {
+	plan := describe(t, Given{}, files{"go.mod": "module s\n", "cmd/server/a.go": program, "benchmarks/server/a.go": program})
+	known.Bug(t, "go-namesakes", func(t known.T) { assert.NotContains(t, plan, "-trimpath ./benchmarks/server") })
+}
+
+func TestALocalInstallDoesNotEndAnAppsBuilds(t *testing.T) {
+	project := files{"package.json": `{"scripts": {"build": "tsc"}, "dependencies": {"express": "5"}}`, "node_modules/express/a": ""}
+	plan := describe(t, Given{Web: "npm start", WasBuilt: true}, project)
+	known.Bug(t, "local-install-ends-builds", func(t known.T) { assert.NotContains(t, plan, "no steps") })
+}
+
+func TestAModeIsSeenThroughAnyRunner(t *testing.T) {
+	p := packageJSON{Scripts: map[string]any{"build": "vite build --mode stage", "plain": "vite build"}}
+	for _, command := range []string{"npm --loglevel warn run build", "$npm_execpath run build", `run-p "plain -- --mode stage"`} {
+		known.Bug(t, "wrapper-hides-mode", func(t known.T) { assert.Equal(t, "stage", sureMode(p, command), command) })
 	}
 }

@@ -1,6 +1,6 @@
-# After a local `npm install`, a built app silently stopped being built.
+# After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally.
 
-Status: fixed. Rank B.
+Status: partly fixed. Rank B.
 
 **Found by** a tester, a model. `62b2aab3` has it too.
 
@@ -13,3 +13,5 @@ Status: fixed. Rank B.
 **Tried and undone.** An app that was built went on being built. Another tester, a model, then had a binary with its own linker flags overwritten by a plain build, and a folder without source fail.
 
 **Test.** `TestAnAppsBuildsDoNotEndUnannounced`.
+
+**Still open.** `deploy` only says so. `TestALocalInstallDoesNotEndAnAppsBuilds` is expected to fail.

@@ -1,6 +1,6 @@
-# Of two Go programs with one folder name, chance picked the one that went live.
+# With no `Procfile`, the alphabet chooses between two Go programs of one name and depth.
 
-Status: fixed. Rank B.
+Status: partly fixed. Rank B.
 
 **Found by** a tester, a model. `62b2aab3` has it too.
 
@@ -13,3 +13,5 @@ Status: fixed. Rank B.
 The first version also refused folders that build no Go, and counted excluded programs, as another tester, a model, showed. With no Procfile the first by name now stays, unless another lies nearer the top.
 
 **Tests.** `TestChancePicksNoneOfTwoGoProgramsOfOneName` and `TestNamesakesThatLeaveNothingToChanceAreNotRefused`.
+
+**Still open.** A tester, a model, saw `benchmarks/server` served in place of `cmd/server`. Refusing every such pair was tried, and refused folders that had deployed rightly. `TestTheAlphabetPicksNoGoProgram` is expected to fail.
