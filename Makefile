@@ -4,8 +4,6 @@ LINT_VERSION := v2.15.0
 AT_ONCE := $(shell echo $$(( $$(nproc) / 16 + 1 )))
 # A test's nodes and tenants keep several cores busy.
 IN_A_PACKAGE := $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-# Packages start in the order given. By name this one would come last, and run alone for minutes.
-STARTS_FIRST := ./internal/store/volume
 # Under systemd, the tests of limits need a cgroup with every controller.
 SCOPE := $(if $(wildcard /run/systemd/system),systemd-run --quiet --scope -p Delegate=yes)
 
@@ -32,7 +30,7 @@ setup:
 # The packages under test/ drive real node processes, which the race detector would not see into.
 # They run one at a time: each starts dozens of nodes, whose cgroups all queue for one lock in the kernel.
 test: setup
-	$(call run_tests,units,-p $(AT_ONCE) -parallel $(IN_A_PACKAGE) -race -timeout 20m $(STARTS_FIRST) ./cmd/... ./internal/...)
+	$(call run_tests,units,-p $(AT_ONCE) -parallel $(IN_A_PACKAGE) -race -timeout 20m ./cmd/... ./internal/...)
 	$(call run_tests,clusters,-p 1 -parallel $(IN_A_PACKAGE) -timeout 40m ./test/...)
 
 # The unit tests and the simulation, without the race detector.
