@@ -16,4 +16,18 @@ Each pair of versions ran alternately, on an otherwise idle machine with 32 core
 One phase is new, the wait for due timers' queries. It took 3 ms at p50 and up to 45 at p99.
 At `deb4cc33` every run's median was above all of the release's. The rise is spread over the phases, and we did not trace it. The likely causes are that a wake now waits for all large workers, for a parked database, and to set each `usleep`'s end.
 In one of those runs the requests after the wakes had a p99 of 675 ms; the other five had 92 to 210.
-An awake app's rate, a redeploy that now installs its packages anew, and a site's checks of its blocks were not timed.
+
+## Awake apps and redeploys
+
+    bin/tidelab bench awake --runtimes node --heap-mb 64 --db-mb 20 --cache-mb 8 --follow 1s --idle 0s --seed $RANDOM
+
+Each run then made three redeploys of a Node app, with one line changed. Its one package has 3,000 files, and comes from a tarball in its folder.
+
+| | `62b2aab3` | `b1a724cb` |
+|---|---|---|
+| Requests of 1 client, against the plain programs' rate | 0.53, 0.61, 0.62 | 0.58, 0.60, 0.65 |
+| Of 32 clients | 0.81, 0.78, 0.64 | 0.75, 0.75, 0.73 |
+| TPC-B with 8 clients | 0.79, 0.91, 0.78 | 0.79, 0.77, 0.90 |
+| A redeploy | 0.95 to 1.18 s | 2.38 to 2.83 s |
+
+A redeploy now installs its packages anew. Builds of Rails, pnpm and cgo, which keep fewer caches, and a site's checks of its blocks were not timed.

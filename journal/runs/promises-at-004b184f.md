@@ -20,14 +20,14 @@ At `004b184f`, `earlier` failed one case on a 503 while all nodes still ran the 
 
 ## The testers' scripts
 
-A third such model ran all 325 scripts of every round's finds at `e67116d9`, and `make demo` in a fresh clone, which passed.
+A third such model ran the scripts of every round's finds, but for three slow ones, at `e67116d9`, and `make demo` in a fresh clone, which passed.
 
 | Scripts | Result |
 |---|---|
 | 302 | Right |
-| 11 | Could not tell, and were right in another run. Those that we read had lacked a tunnel's password, or a cluster that formed or kept its quorum |
-| 10 | Could not tell. [Most are outdated, or need another server](all-finds.md). For `readdir_skips` the cluster did not form |
+| 12 | Could not tell, and were right in another run. They had lacked a tunnel's password, a variable, or a cluster that formed or kept its quorum |
+| 9 | Could not tell. [Most are outdated, or need another server](all-finds.md). For `readdir_skips` the cluster did not form |
 | `reset_socket_fails_restart` | A bug, as before: it wants the memory that [a decision](../bugs/fixed/reset-socket-fails-save.md) gave up |
 | `refusals_use_up_ports` | A bug: 114 of a quiet app's 700 requests were refused. Its cores were shared with six other scripts, and the cause was not traced |
 
-Why four clusters did not form is not known. Other clusters on the machine drew their ports from the same range.
+Three clusters probably did not form because a timed-out script's nodes held their ports. Why a fourth did not is not known.
