@@ -204,7 +204,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
-| [waits-end-late](bugs/open/waits-end-late.md) | B | `sigtimedwait` and `semtimedop` can end late after a sleep, and so can a `poll` that was woken in vain. | partly fixed |
+| [waits-end-late](bugs/open/waits-end-late.md) | B | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
 | [wrapper-hides-mode](bugs/open/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
