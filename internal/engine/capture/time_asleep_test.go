@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -99,6 +100,7 @@ func TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo(t *testing.T) {
 		awaitRest(t, part)
 		time.Sleep(span) // the passing of time is what is tested
 	}
+	unseenBefore := unseenByScheduler(t)
 	rest(awake)
 	part.Freeze().Thaw()
 	rest(awake)
@@ -106,6 +108,27 @@ func TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo(t *testing.T) {
 	ended := strings.Fields(part.Ask(""))
 	require.Subset(t, ways, ended, "none may fail or end early")
 	known.Race(t, "waits-end-late", func(t known.T) { require.ElementsMatch(t, ways, ended) })
+
+	var unseen time.Duration
+	for processor, after := range unseenByScheduler(t) {
+		unseen = max(unseen, after-unseenBefore[processor])
+	}
+	t.Logf("a processor's clock missed %v", unseen)
+	oversleep(t, part, unseen) // they may be only that much later
+	require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
+}
+
+// unseenByScheduler returns each processor's time in interrupts, and that which a hypervisor has taken.
+func unseenByScheduler(t *testing.T) map[int64]time.Duration {
+	files, err := procfs.NewDefaultFS()
+	require.NoError(t, err)
+	stat, err := files.Stat()
+	require.NoError(t, err)
+	unseen := map[int64]time.Duration{}
+	for processor, seconds := range stat.CPU {
+		unseen[processor] = time.Duration((seconds.Steal + seconds.IRQ + seconds.SoftIRQ) * float64(time.Second))
+	}
+	return unseen
 }
 
 func TestWaitsThatHideTheirTimeLeftFallDueAfterTheWake(t *testing.T) {

@@ -26,4 +26,5 @@ The count starts anew when a `poll` is woken and finds nothing, and a kernel bef
 `TestAPollThatWasWokenInVainEndsWhenItIsDue` and `TestASigtimedwaitFallsDueAfterTheWake` are expected to fail.
 
 `TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo` failed once beside the other unit tests: none of its three waits had been credited with 3 of its 4 s awake. Alone it passed 48 of 48.
-The cause is not known. One guess is that the scheduler's clock leaves out what a hypervisor steals. That is this bug, so the test is marked as its race, with its times unchanged. CI therefore no longer fails if the time awake is not counted.
+The likely cause is that the scheduler's clock leaves out interrupts and what a hypervisor steals. Minutes later those took 0.5 to 1 s of the test's 4 s on the worst processor, but the failure did not recur.
+That lateness is this bug, so the old assertion is now its race. A second reader, a model, objected that nothing then guarded the fix. So the test also demands that all three have ended after that missed time, which fails without the fix.
