@@ -247,6 +247,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
 | [upload-pins-hung-home](bugs/open/upload-pins-hung-home.md) | C | If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 25 s or more. | open |
+| [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in short, steep waves can leave an app working only for clients who have left. | partly fixed |
 
 ### Fixed
 
@@ -762,6 +763,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [regain-test-guesses](bugs/fixed/regain-test-guesses.md) | C | The test of regained device numbers failed beside thousands of other mounts. | fixed |
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [repeats-swamp-slow-cluster](bugs/fixed/repeats-swamp-slow-cluster.md) | C | A slow cluster swamped itself with repeated messages. | fixed |
+| [restart-help-overpromises](bugs/fixed/restart-help-overpromises.md) | C | The help of `restart` said that it drops no requests, which the manual does not promise. | fixed |
 | [restore-invents-root-mode](bugs/fixed/restore-invents-root-mode.md) | C | A data.tar with no entry for `./` set /data to 755. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-loses-root-mode](bugs/fixed/restore-loses-root-mode.md) | C | A restore lost the mode of /data itself. | fixed |

@@ -28,7 +28,7 @@ type verbs struct {
 	Ls       lsVerb       `cmd:"" group:"Apps" help:"List apps."`
 	Logs     logsVerb     `cmd:"" group:"Apps" help:"Show an app's output, without waking it."`
 	Sleep    sleepVerb    `cmd:"" group:"Apps" help:"Put an app to sleep now. Returns once it is sealed."`
-	Restart  restartVerb  `cmd:"" group:"Apps" help:"Boot an app afresh, without dropping requests."`
+	Restart  restartVerb  `cmd:"" group:"Apps" help:"Boot an app afresh, and switch over as a deploy does."`
 	Releases releasesVerb `cmd:"" group:"Apps" help:"List an app's releases."`
 	Rollback rollbackVerb `cmd:"" group:"Apps" help:"Deploy an earlier release again."`
 	Env      envVerb      `cmd:"" group:"Apps" help:"Show or change an app's environment."`

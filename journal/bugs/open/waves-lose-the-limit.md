@@ -1,0 +1,26 @@
+# An overload that comes in short, steep waves can leave an app working only for clients who have left.
+
+Status: partly fixed. Rank C.
+
+**Found by** a tester, a model, as a lead, and shown in the model of `internal/front/line`. All numbers are the model's.
+
+**How it showed.** An app of 50 answers a second got 150 a second for 2 s in every 4. In the second minute it answered nobody, and had no limit.
+
+**Cause.** A lull lifted the limit, as the end of a burst or as [a demand that had fallen](limit-outlasts-overload.md). The next wave made the queue longer than clients wait, and without answers nothing shows a queue.
+
+**Fix.** The line remembers how long the work that it sent on should take. If a wave comes in that time and eight clients in a row leave, the limit returns and no burst is sent on, until an answer comes or that time is up.
+And a demand has not fallen if the next wave has begun.
+
+| Of 420 runs of five apps in 21 kinds of wave, those under 30% of what they could answer | Second minute | Sixth |
+|---|---|---|
+| Before | 95 | 116 |
+| Before, and never lifting for a fallen demand | 65 | Not run |
+| Now | 21 | 16 |
+
+**What failed.** Counting every client who left gave 17 to 22, but long polls whose clients leave were then refused long after one burst, in up to 14 runs of 20.
+
+**Cost.** Beside 5 to 35 polls a second, 7 runs of 960 refused a late poll, where 4 had.
+
+**Left.** Above all, waves of 2 s at six or ten times the app's rate. Each is over before it can be told from a burst, which is promised to be sent on.
+
+**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering` and `TestLongPollsWhoseClientsLeaveDoNotTurnABurstIntoAnOverload`. `TestShortSteepWavesStillSwampAnApp` is expected to fail.
