@@ -218,10 +218,21 @@ remove() {
 	rm -rf "$1"
 }
 
+# Runs a command that adds a name to /data or removes one, also if the app has made that read-only.
+with_writable_data() {
+	local status=0
+	[ ! -w /data ] || { "$@"; return; }
+	chmod u+w /data
+	"$@" || status=$?
+	chmod u-w /data
+	return "$status"
+}
+
 stage() {
 	remove "$STAGING/$1"
-	mkdir -p "$STAGING/$1"
+	with_writable_data mkdir -p "$STAGING/$1"
 	chmod --reference=/data "$STAGING/$1" # unless the archive has a mode for it
+	chmod u+rwx "$STAGING/$1"
 	tar --directory="$STAGING/$1" --extract --preserve-permissions --delay-directory-restore --block-number --file=- >ending
 	chmod u+rwx "$STAGING/$1"
 }
@@ -262,6 +273,7 @@ pledged_restore() { [ ! -L "$STAGING/pledge" ] || readlink "$STAGING/pledge"; }
 
 # Goes on wherever it was interrupted.
 swap_data() {
+	chmod u+rwx /data
 	if [ -d "$STAGING/data" ]; then
 		mkdir -p "$STAGING/old"
 		move_all /data "$STAGING/old"
@@ -274,7 +286,7 @@ swap_data() {
 
 drop_dump() { remove "$STAGING/dump"; }
 
-drop_staging() { remove "$STAGING"; }
+drop_staging() { with_writable_data remove "$STAGING"; }
 
 # These have the database's volume. The next boot acts on what they leave.
 
