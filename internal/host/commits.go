@@ -34,16 +34,14 @@ func (in *Instance) FlushCommits(ctx context.Context) {
 	}
 }
 
-// unflushedDatabase returns the database if it may have such commits.
+// mayHaveUnflushed is asked once the app is frozen, as its own timers may commit without a request.
 // That spares the sleep of an idle app a session, and the pages that it would touch.
-func (in *Instance) unflushedDatabase() *process {
+func (in *Instance) mayHaveUnflushed(db *process) bool {
 	in.mu.Lock()
-	defer in.mu.Unlock()
 	web := in.parts[app.Web].running
-	if web != nil && len(web.Workers) > 0 || in.traffic.open > 0 || time.Since(in.traffic.lastServed) < recentWithin {
-		return in.parts[app.DB].running
-	}
-	return nil
+	used := web != nil && len(web.Workers) > 0 || in.traffic.open > 0 || time.Since(in.traffic.lastServed) < recentWithin
+	in.mu.Unlock()
+	return used || !db.net.box.WasSilent(db.Port, recentWithin)
 }
 
 func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) {

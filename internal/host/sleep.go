@@ -76,9 +76,9 @@ func (in *Instance) tryFreeze(ctx context.Context) (culprit app.Part, _ error) {
 	return "", nil
 }
 
-// freezeParts leaves a database that has commits to flush until the last, so that none can follow the flush.
+// freezeParts leaves the database until the last, so that no commit can follow its flush.
 func (in *Instance) freezeParts(ctx context.Context) map[app.Part]error {
-	db := in.unflushedDatabase()
+	db := in.running()[app.DB]
 	failures := in.eachRunning(func(_ app.Part, proc *process) error {
 		if proc == db {
 			return nil
@@ -86,7 +86,9 @@ func (in *Instance) freezeParts(ctx context.Context) map[app.Part]error {
 		return proc.freeze(ctx)
 	})
 	if db != nil && len(failures) == 0 {
-		flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
+		if in.mayHaveUnflushed(db) {
+			flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
+		}
 		failures[app.DB] = db.freeze(ctx)
 	}
 	return failures

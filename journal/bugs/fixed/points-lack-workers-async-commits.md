@@ -10,6 +10,6 @@ Status: fixed. Rank B.
 
 **Cost.** One session at each try to freeze an app with workers, or 0.6 s if the database refuses it.
 
-**Limit.** By reading, a server with no workers, whose own timer commits in the last 0.6 s before a sleep and over 3 s after any request, leaves those rows only in the image. A flush at every sleep would add its pages to every idle app's image.
+**Left over.** [An app's own timer](point-lacks-timers-async-commits.md), which was fixed later.
 
 **Test.** `TestPointsHoldAWorkersAsynchronousCommits`, with the tag `long`.
