@@ -288,16 +288,28 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 	if status.Point = stored.ID; stored.ID != 0 {
 		status.Time = stored.Time()
 	}
-	points := state.History.Points
+	if len(state.History.Points) == 0 {
+		status.Failure = "the app has no point to upload: see `tidewell history`"
+	}
+	status.Lag = lagBehind(state.State, stored, !active || lacks.isLate())
+	return status
+}
+
+// lagBehind is 0 only if the stored point lacks nothing, or only writes whose point is not yet due.
+func lagBehind(state ledger.State, stored ledger.Point, pointIsDue bool) time.Duration {
+	var since time.Time
+	points, newest := state.History.Points, state.History.Newest()
 	later := points[slices.Index(points, stored)+1:]
 	if at := slices.IndexFunc(later, func(p ledger.Point) bool { return isAfter(p, stored) }); at >= 0 {
-		status.Lag = max(time.Since(later[at].Time()), time.Millisecond)
-	} else if len(points) == 0 {
-		status.Failure = "the app has no point to upload: see `tidewell history`"
-	} else if release, _ := state.Release(); release.Version != state.History.Newest().Version {
-		status.Lag = max(time.Since(release.Created), time.Millisecond)
-	} else if state.DiffersFromNewestPoint() && (!active || lacks.isLate()) { // the log does not say when they were written
-		status.Lag = max(time.Since(state.History.Newest().Time()), time.Millisecond)
+		since = later[at].Time()
+	} else if release, _ := state.Release(); len(points) == 0 && stored.ID != 0 && release.Version == stored.Version {
+		since = stored.Time()
+	} else if release.Version != newest.Version {
+		since = release.Created
+	} else if len(points) > 0 && pointIsDue && state.DiffersFromNewestPoint() { // the log does not say when they were written
+		since = newest.Time()
+	} else {
+		return 0
 	}
-	return status
+	return max(time.Since(since), time.Millisecond)
 }

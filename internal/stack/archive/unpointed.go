@@ -31,7 +31,7 @@ type unpointed struct {
 }
 
 func (u unpointed) isLate() bool {
-	return u.crashed || !u.since.IsZero() && time.Since(u.since) > pointPatience
+	return u.crashed || u.refusal != nil || !u.since.IsZero() && time.Since(u.since) > pointPatience
 }
 
 // hasCrashed reports an epoch that nothing here will seal. Its log may have writes that this replica has not applied.
