@@ -237,12 +237,29 @@ func (a *API) createToUnarchive(call *stackCall) error {
 		return failure(http.StatusConflict, "--point needs every node to be upgraded first: `tidewell nodes` shows each node's level")
 	}
 	if asked.ID.Name() == call.PathValue("name") {
-		if err := a.Cluster.Repair.FreeNameIfLost(call.Context(), asked.ID); err != nil {
+		if err := a.freeNameFor(call.Context(), asked); err != nil {
 			return err
 		}
 	}
 	call.creates = true
 	return a.createIfNew(call, a.Cluster.Placement.Pick)
+}
+
+// freeNameFor leaves a lost app its name if nothing can take its place, so that it can still be destroyed.
+func (a *API) freeNameFor(ctx context.Context, asked client.Unarchive) error {
+	if here, err := a.holderOf(ctx, asked.ID.Name()); err != nil {
+		return err
+	} else if here.ID == asked.ID {
+		lineage, err := a.openLineage(ctx, asked.ArchiveSource)
+		if err != nil {
+			return err
+		} else if stored, err := lineage.Stored(ctx); err != nil {
+			return err
+		} else if !slices.Contains(stored, asked.ID) {
+			return failure(http.StatusNotFound, "the archive holds no point of %s", asked.ID)
+		}
+	}
+	return a.Cluster.Repair.FreeNameIfLost(ctx, asked.ID)
 }
 
 func (a *API) unarchive(w http.ResponseWriter, call stackCall) error {

@@ -58,13 +58,27 @@ func (a *API) planRestore(ctx context.Context, roster archive.Roster, holdings [
 		if err != nil {
 			return listing, err
 		}
-		hosts, err := a.withoutRemoved(ctx, h.ID, domains[h.ID], retired)
+		hosts, err := a.domainsDue(ctx, h.ID, domains, retired)
 		if err != nil {
 			return listing, err
 		}
-		listing.Apps = append(listing.Apps, client.ArchivedApp{ID: h.ID, Domains: hosts, Survives: all && here.ID == h.ID && a.isWholeHere(ctx, h.ID)})
+		inherits := slices.ContainsFunc(hosts, func(host string) bool { return roster.Domains[host] != h.ID })
+		whole := (all || inherits) && here.ID == h.ID && a.isWholeHere(ctx, h.ID)
+		listing.Apps = append(listing.Apps, client.ArchivedApp{ID: h.ID, Domains: hosts, Survives: whole && all, AwaitsDomains: whole && inherits})
 	}
 	return listing, nil
+}
+
+// domainsDue includes those that a restore has yet to move to the stack from its origins.
+func (a *API) domainsDue(ctx context.Context, id app.ID, domains map[app.ID][]string, retired directory.Retirements) (hosts []string, _ error) {
+	origin, err := a.originOf(ctx, id)
+	if err == nil && origin != unfinished && origin.Name() == id.Name() {
+		hosts, err = a.domainsDue(ctx, origin, domains, retired)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.withoutRemoved(ctx, id, append(hosts, domains[id]...), retired)
 }
 
 // withoutRemoved leaves out the domains that were taken from an archived stack, or from any that a restore has made of it.
@@ -90,7 +104,11 @@ func (a *API) isWholeHere(ctx context.Context, id app.ID) bool {
 // isBlank reports whether a stack is known to be in this cluster with no release, as after a restore that was cut short.
 func (a *API) isBlank(ctx context.Context, id app.ID) bool {
 	here, err := a.holderOf(ctx, id.Name())
-	return err == nil && here.ID == id && a.summaries(ctx, []directory.App{here.App})[id].Version == 0
+	if err != nil || here.ID != id {
+		return false
+	}
+	found, answered := a.summaries(ctx, []directory.App{here.App})[id]
+	return answered && found.Version == 0
 }
 
 func describeEnds(h archive.Holding, restored, wanted bool) (points []client.ArchivedPoint) {

@@ -111,6 +111,8 @@ func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, so
 	name := cmp.Or(v.As, archived.ID.Name())
 	if archived.Survives {
 		fmt.Println(name, "is still here, and was left as it is")
+	} else if archived.AwaitsDomains && v.As == "" && v.Point == 0 {
+		fmt.Println(name, "was restored earlier")
 	} else if point, err := api.Unarchive(ctx, name, client.Unarchive{ArchiveSource: source, ID: archived.ID, Point: v.Point}); err != nil {
 		return err
 	} else if point.ID == 0 {

@@ -47,6 +47,8 @@ type ArchivedApp struct {
 	Domains []string `json:"domains,omitempty"`
 	// Survives says that this cluster still has the app itself, and may lack only its domains.
 	Survives bool `json:"survives,omitempty"`
+	// AwaitsDomains says that a restore has made this very app here, and has not given it all of its origin's.
+	AwaitsDomains bool `json:"awaits_domains,omitempty"`
 }
 
 // Unarchive asks for one app of a listing.
