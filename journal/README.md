@@ -333,6 +333,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-passes-over-silent-copy](bugs/fixed/recover-passes-over-silent-copy.md) | A | `recover` could pass over a newer copy on a silent node. | fixed |
 | [recovered-shard-repeats-tenures](bugs/fixed/recovered-shard-repeats-tenures.md) | A | After a shard's recovery, a token of a name's earlier owner worked on the next owner's app. | fixed |
 | [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
+| [repeated-restore-forgets-domains](bugs/fixed/repeated-restore-forgets-domains.md) | A | A repeated `restore-cluster` never brought back the domains that the first had left out. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
@@ -488,6 +489,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
+| [lost-app-passed-in-silence](bugs/fixed/lost-app-passed-in-silence.md) | B | A whole restore exited 0 without naming a lost app of which the archive had nothing. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [mark-lacks-async-commits](bugs/fixed/mark-lacks-async-commits.md) | B | A mark lacked rows that were confirmed with `synchronous_commit=off`. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
@@ -506,6 +508,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [pause-drops-scheduled-call](bugs/fixed/pause-drops-scheduled-call.md) | B | A pause of over a minute, or over 5 minutes without a quorum, silently dropped a daily scheduled call. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
 | [pnpm-replays-install-scripts](bugs/fixed/pnpm-replays-install-scripts.md) | B | A pnpm redeploy replayed the old output of its dependencies' install scripts. | fixed |
+| [point-lacks-timers-async-commits](bugs/fixed/point-lacks-timers-async-commits.md) | B | The point of a sleep lacked what an app's own timer had just committed with `synchronous_commit=off`. | fixed |
 | [points-lack-workers-async-commits](bugs/fixed/points-lack-workers-async-commits.md) | B | Points lacked a worker's last commits with `synchronous_commit=off`. | fixed |
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
@@ -749,7 +752,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [paused-logs-are-cut](bugs/fixed/paused-logs-are-cut.md) | C | A long `logs` ended with an error if its reader, such as `less`, paused. | fixed |
 | [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
+| [pointless-app-shows-no-lag](bugs/fixed/pointless-app-shows-no-lag.md) | C | On a full disk `status` showed no lag for an app whose writes the archive lacked. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
+| [read-only-data-refuses-restore](bugs/fixed/read-only-data-refuses-restore.md) | C | A restore failed if `/data` had the mode 555. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
 | [reboot-awaits-wiped-node](bugs/fixed/reboot-awaits-wiped-node.md) | C | A rebooted node waited for one that had come back empty. | closed |
 | [reboot-behind-cut-link](bugs/fixed/reboot-behind-cut-link.md) | C | A home that rebooted behind a cut link kept its apps down. | fixed |
