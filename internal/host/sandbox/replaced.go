@@ -39,7 +39,7 @@ func (b *Box) coverIn(c *Cell, held []string) error {
 	}
 	var stale []string
 	for _, path := range withFolders(slices.AppendSeq(held, maps.Keys(c.covers))) {
-		if path == optDir && c.viewAt(path).opts != b.factory.shared.opts.Load() {
+		if path == optDir && c.viewAt(path).opts != b.factory.shared.opts.Load() || !within(path, stale...) && b.factory.isBack(path, c.viewAt(path)) {
 			stale = append(stale, path)
 		} else if !within(path, stale...) && c.viewAt(path).isStale(path) {
 			if info, err := os.Lstat(path); err == nil && info.Mode().Type() != os.ModeSocket { // one that was only removed stays; see also followSockets
@@ -63,6 +63,13 @@ func (b *Box) coverIn(c *Cell, held []string) error {
 		}
 	}
 	return nil
+}
+
+// isBack reports whether the template has a shared file or folder again that the view was made without.
+func (f *Factory) isBack(path string, v *view) bool {
+	var shown unix.Stat_t
+	return slices.Contains(v.missing, path) && v.changes != f.shared.changes.Load() &&
+		unix.Fstatat(int(f.templateRoot.Fd()), "."+path, &shown, unix.AT_SYMLINK_NOFOLLOW) == nil && shown.Nlink > 0 && shown.Mode&unix.S_IFMT != unix.S_IFSOCK
 }
 
 // HasLostName reports whether a file that a cell opened at path is one of the node's, which has another there by now, or none.

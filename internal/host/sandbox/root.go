@@ -172,6 +172,22 @@ func (r *root) showShared(shared, hidden []string, links map[string]string) {
 	}
 }
 
+// showLinks repeats the machine's links that lie outside taken, wherever the root has nothing of its own.
+func (r *root) showLinks(links map[string]string, taken []string) {
+	taken = slices.Concat(taken, systemDirs, ownDirs, []string{AppDir, etcDir, optDir})
+	for _, link := range tempLinks {
+		if _, err := os.Readlink(r.dir + link); !errors.Is(err, unix.EINVAL) { // no shared folder has replaced it
+			taken = append(taken, link)
+		}
+	}
+	for link, target := range links {
+		if !within(link, taken...) && !r.exists(link) {
+			r.mkdir(filepath.Dir(link))
+			r.symlink(target, link)
+		}
+	}
+}
+
 func (r *root) share(dir string) {
 	r.do("share "+dir, func() error {
 		if dir == "/" || dir == "/var" || within(dir, AppDir) || within(dir, ownDirs...) {

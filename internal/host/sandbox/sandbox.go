@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,7 +93,10 @@ func New(opts Options) (*Factory, error) {
 		if f.homeNet, err = openNamespace("net"); err != nil {
 			return err
 		}
-		if err := enterNewRoot(func(r *root) { r.showSystem(shared, opts.HiddenDirs, links) }); err != nil {
+		if err := enterNewRoot(func(r *root) {
+			r.showSystem(shared, opts.HiddenDirs, links)
+			r.showLinks(linksOn(opts.SharedDirs), slices.Concat(shared, opts.HiddenDirs))
+		}); err != nil {
 			return err
 		}
 		if f.template, err = openNamespace("mnt"); err != nil {

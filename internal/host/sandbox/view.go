@@ -21,6 +21,7 @@ type view struct {
 	changes, opts int64      // of sharedMounts, when it was made
 	ownOpt        bool       // its /opt holds only links and mount points, and is replaced whole
 	overlays      []*overlay // each after the one that it is mounted on
+	missing       []string   // the shared paths that were away when it was made
 }
 
 // listMounts returns the calling thread's mount points that a view repeats one by one, each after its parent.
@@ -109,6 +110,7 @@ func (f *Factory) repeatMounts(v *view, stack string, mounts map[string]int) err
 			if has, err := hasItsName(path); damage.IsShortage(err) { // which must not leave a view without /usr
 				return err
 			} else if !has {
+				v.missing = append(v.missing, path)
 				continue
 			}
 			o, err = newOverlay(path, TempDir, readOnly)

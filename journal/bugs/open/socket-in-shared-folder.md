@@ -9,6 +9,6 @@ Status: partly fixed. Rank C.
 **Fixed.** A socket that is shared by itself is a mount, which stayed with the old inode until the stack's next wake. The check of every 10 s now mounts the new one (`TestAnAwakeAppReachesASharedSocketThatWasMadeAnew`).
 It now gets that mount also if its folder is shared too. Plain files are left alone: the old mount must go first, and a reader would meanwhile find the file empty.
 
-**Not attempted** for folders. It takes a walk of each, again and again, and would open to every tenant sockets that the manual says are closed. A socket that is named by a path with a link is shown only at its real path, which has no test.
+**Not attempted** for folders. It takes a walk of each, again and again, and would open to every tenant sockets that the manual says are closed.
 
 **Test.** `images/socket_in_shared_folder.py` in `test/known`, expected to fail.
