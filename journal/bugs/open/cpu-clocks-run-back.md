@@ -8,6 +8,8 @@ Status: open. Rank B.
 |---|---|
 | `clock_settime` as root | Tried: `EINVAL` for the two named clocks, and `EPERM` for a clock made from a pid |
 | A time namespace | Tried: `EINVAL`. It shifts only the monotonic and boot clocks |
+| Patch the vdso to add the past | Built in a program of its own, with a past of 1 s. `clock_gettime` said 1.003 s, but `getrusage` and `times` 0, as they do not pass the vdso. Worse, a CPU timer with a deadline 50 ms ahead fired after 1,050 ms. Today it is on time |
+| Trap the calls with seccomp, and add the past in a `SIGSYS` handler | Built likewise for `times`, which then had its past, in 4.6 µs against 0.7. A caller that had blocked all signals, as worker threads do, was killed |
 | Spin until the count is reached | A wake would take as long as the app has ever computed |
 | Answer `clock_gettime`, `getrusage` and `times` from the node | Each call, which collectors and profilers make often, becomes a round trip that a signal can fail. `/proc` would still differ |
 

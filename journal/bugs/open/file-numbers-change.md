@@ -11,4 +11,13 @@ Status: partly fixed. Rank B.
 **Attempts.** [Overlays stay mounted](../../design/lasting-device-numbers.md), [temporary files keep their inode numbers](../fixed/tmp-library-swapped.md), and [the loader is told the new ones](../fixed/loader-has-old-numbers.md).
 Only a block device's number can be chosen, so `/tmp` would have to be served as `/data` is, and each write would be a call to the node. That was not built.
 
+We then tried to win the old numbers back, in a program of its own:
+
+| Way | Result |
+|---|---|
+| Make pipes until the old number comes | None of 100,000 had it: the counter only rises. At 9.5 µs each, its 32 bits come round in 11 hours |
+| A FIFO in a new tmpfs in place of the pipe | The inode number was the old one. The device number was not, once another mount had come between |
+| Keep the emptied tmpfs mounted through the sleep | The device number stayed, but the file's inode number went from 2 to 3. That loses what is kept today |
+| Hold the device number with a placeholder, and free it just before the mount | Right 187 times of 200 on a busy machine, and 179 beside three more processes that mounted. A lost number is lost for good, and another node may never have it free |
+
 **Test.** `TestStateThatAWakeStillChanges`, which is expected to fail.

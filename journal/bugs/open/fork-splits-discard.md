@@ -15,6 +15,17 @@ which has no markers, only by them, and a userfaultfd has them for all of its me
 But a report is also what makes the kernel refuse a fill while a discard is under way, and a fill replaces an empty entry as readily as a marker. With one thread reading and another discarding just ahead of it,
 17 of 2,539 discarded pages came back with their old content, against none of 32,244 with the reports. Allocators rely on those zeros, so that is far worse.
 
+**A second one: stop the other threads.** The first report comes before anything is emptied. So a small pager of its own stopped all other threads with ptrace before it read that, and let them go after the last.
+Each run had 200 discards of 32 mappings, a thread that forked and 50 in `epoll_wait`, on three busy cores.
+
+| Two runs | Half-emptied ranges that children saw | A discard | `epoll_wait`s that failed with `EINTR` |
+|---|---|---|---|
+| Not registered | 0, 0 | 2.7, 2.9 ms | 0 |
+| As now | 9, 12 | 4.3, 5.9 ms | 0 |
+| Others stopped | 0, 0 | 9.4, 9.6 ms | 9,852, 9,802 |
+
+It cures the bug, but each discard would interrupt every thread's wait, and stopping them took 3 ms. We dropped it.
+
 **Why loading first does not help.** A sleep cannot see that a program will fork during such a call, and one registered mapping in the range is enough. So every process with threads would have to be loaded whole and not registered.
 Nor can the pager mend the child: no request of a userfaultfd takes a page away from another process.
 

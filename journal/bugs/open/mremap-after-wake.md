@@ -19,6 +19,18 @@ filled. So stored neighbours are now cut from one mapping that has had a page. B
 That made the script pass. But an event's kind is not known until it is read, so every `madvise` and `munmap` paid: with 50 threads about 1,400 µs against 50, and 8,500 beside one busy thread, while the process's faults waited.
 Allocators make those calls all the time, so that would stall ordinary apps to mend a rare one. It also missed a part that is mapped where nothing was, which sends no event.
 
+**Mending it at the `mremap`** would spare the allocators. We tried that in a program of its own, with a userfaultfd for writes and halves of 4 MB.
+
+| Way | Joined, of 20 |
+|---|---|
+| As now | 0 |
+| At the `mremap`, unregister the old half | 0 |
+| At the `mremap`, register the new half | 0 |
+| Unregister before the `mmap`, or register before the first touch: the two ways rejected here | 20 |
+| At the `mremap`, copy the new half out, map and register it anew, and copy it back | 20, in 4.4 ms against 0.06 |
+
+Only the last is new. It would lose other threads' writes unless they were stopped, which [fails their waits](fork-splits-discard.md), and each `mremap` would have to be held, which [a signal can fail](../fixed/held-calls-interrupted.md).
+
 **Why it is still open.** Linux never promises to join mappings, and gives the same `EFAULT` in a forked child. Loading all memory and then unregistering it cures this, but with a heap of 256 MB that wake took 500 ms against 40 to 90.
 We added no setting for it: few could know that they need it.
 
