@@ -197,7 +197,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [local-install-ends-builds](bugs/open/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | partly fixed |
 | [lone-dump-guesses-operator](bugs/open/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
-| [restarted-wait-ends-early](bugs/open/restarted-wait-ends-early.md) | B | `sleep`, `poll` or a timed futex wait can end early with `EINTR`, if a freeze meets it just as a second signal without a handler has woken it. | partly fixed |
 | [restore-leaves-durable-cache](bugs/open/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still has values from the replaced database. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
@@ -526,6 +525,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [repeated-fork-takes-used-fork](bugs/fixed/repeated-fork-takes-used-fork.md) | B | A repeated `fork` reported success for a fork that had been written to. | fixed |
 | [report-replaces-site](bugs/fixed/report-replaces-site.md) | B | A site in `public` whose build also wrote `out/index.html` had `out` published. | fixed |
 | [request-overtakes-timer-query](bugs/fixed/request-overtakes-timer-query.md) | B | The first request after a wake overtook a due timer that waited for a query, and got the old value. | fixed |
+| [restarted-wait-ends-early](bugs/fixed/restarted-wait-ends-early.md) | B | `sleep`, `poll` or a timed futex wait can end early with `EINTR`, if a freeze meets it just as a second signal without a handler has woken it. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
 | [rollback-persists-damaged-file](bugs/fixed/rollback-persists-damaged-file.md) | B | A rollback copied a damaged file into a persisted folder, where it stayed. | fixed |
@@ -783,6 +783,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shard-maker-is-down](bugs/fixed/shard-maker-is-down.md) | C | A shard with no copy left could not be made again while the node with the lowest ID was down. | fixed |
 | [shard-outage-reissues](bugs/fixed/shard-outage-reissues.md) | C | An outage of the directory deleted valid certificates. | fixed |
 | [shared-disk-looks-empty](bugs/fixed/shared-disk-looks-empty.md) | C | Where several nodes shared a disk that other data had nearly filled, replicas went on moving to it until it was cramped. | fixed |
+| [shared-folder-stays-away](bugs/fixed/shared-folder-stays-away.md) | C | A shared folder or file that was away at a wake stayed empty until the next sleep. | fixed |
+| [shared-link-not-found](bugs/fixed/shared-link-not-found.md) | C | A socket, file or folder that was shared by a path with a link outside `/opt` was not found by that path. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [site-lacks-older-names](bugs/fixed/site-lacks-older-names.md) | C | A site gave 404 for a folder with an `index.htm`, and sent `.svgz` as an archive. | fixed |

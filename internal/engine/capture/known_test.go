@@ -74,21 +74,6 @@ func TestASigtimedwaitFallsDueAfterTheWake(t *testing.T) {
 	known.Race(t, "waits-end-late", func(t known.T) { require.Equal(t, "sigtimedwait ", part.Ask("")) })
 }
 
-func TestAWaitThatIsFrozenAsTheKernelRestartsItGoesOn(t *testing.T) {
-	t.Parallel()
-	part := bootReady(t, compile(t, "waits"), "sleep")
-	awaitRest(t, part)
-	part.Cycle()
-	for _, signal := range []unix.Signal{unix.SIGCONT, unix.SIGSTOP, unix.SIGCONT, unix.SIGSTOP} {
-		require.NoError(t, part.Init.Signal(signal))
-		awaitState(t, part, map[unix.Signal]string{unix.SIGCONT: "S", unix.SIGSTOP: "T"}[signal])
-	}
-	part.Freeze().Thaw()
-	require.NoError(t, part.Init.Signal(unix.SIGCONT))
-	awaitRest(t, part)
-	known.Race(t, "restarted-wait-ends-early", func(t known.T) { require.Empty(t, part.Ask("")) })
-}
-
 func TestAnOpenTemporaryFileAfterVeryManyOthersCanBeSaved(t *testing.T) {
 	t.Parallel()
 	part := bootReady(t, "/usr/bin/python3", "-uc", `

@@ -41,11 +41,13 @@ type tracee struct {
 	waitBegan  time.Time   // of a marked call, or later
 	rest       rest        // when it was interrupted
 	restarted  restarted   // likewise
+	replay     replay
 	tid        int
 	stopped    bool
 	jobStopped bool            // by a signal such as SIGSTOP
 	regs       unix.PtraceRegs // to run on with
 	inWait     bool            // it is in a call that timedWaits has noted
+	inRestart  bool            // it is in a restart_syscall that stays unknown, and can go on only after a thaw
 	letRun     bool            // it had stopped at a bad place, and is not traced just now
 	wasForking bool            // when it was interrupted
 }
@@ -177,7 +179,7 @@ func (s *stopper) awaitThreads(pause *backoff, p *tracedProcess) error {
 		}
 		if pause.delay == slowestPoll {
 			// A dead leader is not reported while its other threads are traced. One that was in an exec can lose its request.
-			if state := (&tracee{tid: p.pid}).state(); strings.Contains("ZX", state) || state == "S" && !p.threads[0].letRun {
+			if state := (&tracee{tid: p.pid}).state(); strings.Contains("ZX", state) || state == "S" && !p.threads[0].letRun && p.threads[0].replay.stage != replayInCall {
 				return errTreeChanged
 			}
 		}
@@ -217,17 +219,25 @@ func (s *stopper) pollStop(t *tracee) error {
 	stop, found, err := t.poll()
 	switch {
 	case !found:
+		t.watchReplay()
 		return err
+	case stop.StopSignal() == syscallStop:
+		t.stepReplay()
 	case stop>>16 == unix.PTRACE_EVENT_STOP:
 		// If this fails it is being killed, which checkStopped will find.
-		t.stopped, t.jobStopped = true, stop.StopSignal() != unix.SIGTRAP
 		_ = unix.PtraceGetRegs(t.tid, &t.regs)
 		t.restarted.putBack(t.tid, &t.regs)
+		if t.jobStopped = stop.StopSignal() != unix.SIGTRAP; t.replayIfUnknown() {
+			return nil
+		}
+		t.stopped, t.replay = true, replay{}
 		t.takeMark()
 		t.inWait = t.mark == 0 && s.waits.note(t.tid, &t.regs)
+		t.inRestart = isUnknownRestart(&t.regs)
 		settleSystemCall(&t.regs)
 	default:
 		// A signal came first. Let it be delivered, and ask again: any stop uses up the request.
+		t.replay.stage = notReplaying
 		_ = unix.PtraceInterrupt(t.tid)
 		_ = unix.PtraceCont(t.tid, int(stop.StopSignal()))
 	}

@@ -82,6 +82,8 @@ func (s *stopper) letGo(t *tracee) bool {
 	}
 	if t.inWait {
 		t.regs = s.waits[t.tid]
+	} else if t.inRestart {
+		t.regs.Rax = negated(restartFromBlock)
 	} else if startsOver(t.mark.call()) {
 		t.endIfDue(time.Since(t.waitBegan))
 	} else if t.mark != 0 {
