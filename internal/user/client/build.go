@@ -21,7 +21,7 @@ type Build struct {
 func (c *Client) Build(ctx context.Context, name string, build Build, out io.Writer) (digest string, err error) {
 	end, err := c.watch(ctx, http.MethodPost, appPath(name, "/builds"), build, out)
 	if lost, ok := errors.AsType[*streamLost](err); ok {
-		return "", fmt.Errorf("lost the node during the build, so the app was not changed: deploy again: %w", lost.cause)
+		return "", fmt.Errorf("%s during the build, so the app was not changed: deploy again: %w", lost.what(), lost.cause)
 	}
 	return end.Bundle, err
 }

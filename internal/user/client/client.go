@@ -98,7 +98,7 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 	resp, err := c.http.Do(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
 	if err != nil && connected.Load() && req.Method != http.MethodGet {
-		return nil, &streamLost{cause: errors.Unwrap(err)}
+		return nil, noteInterrupt(req.Context(), &streamLost{cause: errors.Unwrap(err)})
 	} else if err != nil {
 		return nil, fmt.Errorf("call the node at %s (is it running, and is this its --api address?): %w", req.URL.Host, errors.Unwrap(err))
 	}
@@ -162,5 +162,6 @@ func (c *Client) watch(ctx context.Context, method, path string, in any, out io.
 		return End{}, err
 	}
 	defer resp.Body.Close()
-	return ReadEvents(resp.Body, out, out)
+	end, err := ReadEvents(resp.Body, out, out)
+	return end, noteInterrupt(ctx, err)
 }

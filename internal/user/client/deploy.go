@@ -50,7 +50,7 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 		return err
 	})
 	if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
-		return c.learnFate(ctx, name, *lost.recording, lost.cause)
+		return c.learnFate(ctx, name, lost)
 	}
 	return end, err
 }
@@ -78,7 +78,8 @@ func (c *Client) whileBusy(ctx context.Context, out io.Writer, call func() error
 }
 
 // learnFate looks for a release that was being recorded when its node was lost.
-func (c *Client) learnFate(ctx context.Context, name string, r Recording, cause error) (End, error) {
+func (c *Client) learnFate(ctx context.Context, name string, lost *streamLost) (End, error) {
+	r := lost.recording
 	ctx, cancel := context.WithTimeout(ctx, fatePatience)
 	defer cancel()
 	isOurs := app.Stamp{Version: r.IfRecorded.Version, CreatedUnix: r.CreatedUnix, Nonce: r.Nonce}.IsOf
@@ -90,7 +91,7 @@ func (c *Client) learnFate(ctx context.Context, name string, r Recording, cause 
 			break // the node that was called has gone too
 		}
 	}
-	return End{}, fmt.Errorf("lost the node as it recorded v%d, which may or may not have taken effect: `tidewell releases %s` tells which: %w", r.IfRecorded.Version, name, cause)
+	return End{}, fmt.Errorf("%s as v%d was recorded, which may or may not have taken effect: `tidewell releases %s` tells which: %w", lost.what(), r.IfRecorded.Version, name, lost.cause)
 }
 
 // Releases lists the app's releases, oldest first.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -33,10 +34,27 @@ type Recording struct {
 type streamLost struct {
 	cause     error
 	recording *Recording // nil unless one was announced
+	// isInterrupted says that the caller gave the call up, as at a signal.
+	isInterrupted bool
+}
+
+// noteInterrupt keeps an error from blaming the node if the caller gave the call up.
+func noteInterrupt(ctx context.Context, err error) error {
+	if lost, ok := errors.AsType[*streamLost](err); ok && errors.Is(ctx.Err(), context.Canceled) {
+		lost.isInterrupted = true
+	}
+	return err
+}
+
+func (l *streamLost) what() string {
+	if l.isInterrupted {
+		return "interrupted"
+	}
+	return "lost the node"
 }
 
 func (l *streamLost) Error() string {
-	return "lost the node before it said how the call ended, so it may or may not have taken effect; check with `tidewell status`: " + l.cause.Error()
+	return l.what() + " before it was known how the call ended, so it may or may not have taken effect; check with `tidewell status`: " + l.cause.Error()
 }
 
 func (l *streamLost) Unwrap() error { return l.cause }
@@ -71,7 +89,7 @@ func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
 			if errors.Is(err, io.EOF) {
 				err = io.ErrUnexpectedEOF
 			}
-			return End{}, &streamLost{err, recording}
+			return End{}, &streamLost{cause: err, recording: recording}
 		}
 		recording = cmp.Or(event.Recording, recording)
 		if err := writeOutput(stdout, event.Stdout); err != nil {
