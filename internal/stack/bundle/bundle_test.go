@@ -96,6 +96,18 @@ func TestAFolderWithNoTimeTakesTheNewestInItsArchive(t *testing.T) {
 	}
 }
 
+func TestAFarTimeInAReleaseDoesNotWrapAround(t *testing.T) {
+	dir, far := t.TempDir(), time.Date(2400, 1, 1, 0, 0, 0, 0, time.UTC)
+	require.NoError(t, bundle.Unpack(archiveOf(t, tar.Header{Name: "folder", Typeflag: tar.TypeDir, ModTime: far},
+		tar.Header{Name: "a", Typeflag: tar.TypeReg, Size: 3, ModTime: far},
+		tar.Header{Name: "link", Typeflag: tar.TypeSymlink, Linkname: "a", ModTime: far}), dir))
+	for _, name := range []string{".", "folder", "a", "link"} {
+		info, err := os.Lstat(filepath.Join(dir, name))
+		require.NoError(t, err)
+		require.Contains(t, []int{2038, 2262}, info.ModTime().Year(), name) // some file systems end earlier
+	}
+}
+
 func TestArchivesCannotWriteOutsideTheirFolder(t *testing.T) {
 	outside := t.TempDir()
 	victim := filepath.Join(outside, "victim")

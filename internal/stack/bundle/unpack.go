@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/app"
 	"tidewell/internal/damage"
 )
 
@@ -79,7 +80,7 @@ func unpackWith(archive io.Reader, dir string, room *room, loans loans, take fun
 		if bytesLeft -= max(header.Size, 0); bytesLeft < 0 || max(count, len(u.folders)) >= MaxEntries {
 			return errTooLarge
 		}
-		if header.ModTime.After(u.newest) {
+		if header.ModTime = time.Unix(0, app.ClampedNanos(header.ModTime)); header.ModTime.After(u.newest) {
 			u.newest = header.ModTime
 		}
 		name := path.Clean(header.Name)

@@ -6,6 +6,8 @@ import (
 	"path"
 	"strings"
 	"time"
+
+	"tidewell/internal/app"
 )
 
 const (
@@ -31,7 +33,7 @@ func ReadTimes(archive io.Reader) map[string]Times {
 		}
 		text, noted := strings.CutPrefix(header.PAXRecords[birthRecord], birthPrefix)
 		if birth, err := time.Parse(time.RFC3339Nano, text); noted && err == nil && !header.AccessTime.IsZero() {
-			found[path.Clean("/"+header.Name)] = Times{clampedNS(birth), clampedNS(header.AccessTime)}
+			found[path.Clean("/"+header.Name)] = Times{app.ClampedNanos(birth), app.ClampedNanos(header.AccessTime)}
 			room -= len(header.Name) + timesEntryBytes
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 )
 
@@ -122,18 +123,18 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 			n.mode = n.mode&unix.S_IFMT | mode
 		}
 		if t, ok := in.GetATime(); ok {
-			n.atimeNS = clampedNS(t)
+			n.atimeNS = app.ClampedNanos(t)
 			// The kernel holds back a file's pages while it is truncated.
 			if f.keepsTimes() && n.isFile() && in.Valid&fuse.FATTR_SIZE == 0 && n.accessIsOld(time.Now()) {
 				backdated = []uint64{n.number}
 			}
 		}
 		if t, ok := in.GetMTime(); ok {
-			n.mtimeNS = clampedNS(t)
+			n.mtimeNS = app.ClampedNanos(t)
 		}
 		n.ctimeNS = time.Now().UnixNano()
 		if t, ok := in.GetCTime(); ok {
-			n.ctimeNS = clampedNS(t)
+			n.ctimeNS = app.ClampedNanos(t)
 		}
 		dataBatch := n.dataBatch
 		if f.touch(n); in.Valid&fuse.FATTR_MODE == 0 {

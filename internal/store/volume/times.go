@@ -3,7 +3,6 @@ package volume
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"strings"
 	"time"
 
@@ -59,15 +58,6 @@ func statxOf(a fuse.Attr) fuse.Statx {
 		Mask: unix.STATX_BASIC_STATS,
 		Ino:  a.Ino, Size: a.Size, Mode: uint16(a.Mode), Nlink: a.Nlink, Uid: a.Uid, Gid: a.Gid, Blksize: a.Blksize, Blocks: a.Blocks,
 	}
-}
-
-// clampedNS takes a time beyond the years 1677 to 2262 for the nearer end, as Linux does with each file system's range.
-func clampedNS(t time.Time) int64 {
-	const lastSecond = math.MaxInt64 / int64(time.Second)
-	if seconds := t.Unix(); seconds >= lastSecond || seconds < -lastSecond {
-		return min(max(seconds, -lastSecond), lastSecond) * int64(time.Second)
-	}
-	return t.UnixNano()
 }
 
 func statxTime(ns int64) fuse.SxTime {
