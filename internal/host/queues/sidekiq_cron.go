@@ -44,7 +44,16 @@ func (r *reader) sidekiqCron(ctx context.Context, namespace string) error {
 
 // next returns zero if the rule is off or not understood. A time that has just passed stands until the gem's next poll enqueues it.
 func (c cronRule) next(workers Workers, now time.Time) time.Time {
-	schedule := parseRule(c.Cron, workers.Zone)
+	zone, hasColon := strings.CutPrefix(workers.Zone, ":")
+	due := c.nextIn(zone, now)
+	if hasColon { // the C library's form, which the gem may pass over
+		return slices.MinFunc([]time.Time{due, c.nextIn("UTC", now)}, time.Time.Compare)
+	}
+	return due
+}
+
+func (c cronRule) nextIn(zone string, now time.Time) time.Time {
+	schedule := parseRule(c.Cron, zone)
 	if schedule == nil || c.Status != "enabled" {
 		return time.Time{}
 	}
@@ -82,7 +91,7 @@ func parseRule(rule, zone string) *cron.SpecSchedule {
 	if !ok || min(schedule.Second, schedule.Minute, schedule.Hour) == 0 { // an empty list would be searched for years ahead
 		return nil
 	}
-	schedule.Location = cmp.Or(named, parseZone(strings.TrimPrefix(zone, ":")), time.UTC)
+	schedule.Location = cmp.Or(named, parseZone(zone), time.UTC)
 	return schedule
 }
 
@@ -96,7 +105,7 @@ func parseZone(text string) *time.Location {
 	return location
 }
 
-const hourField = 2
+const hourField, weekdayField = 2, 5
 
 var fieldBounds = [...][2]int{{0, 59}, {0, 59}, {0, 23}, {1, 31}, {1, 12}, {0, 6}}
 
@@ -113,7 +122,9 @@ func plainField(place int, field string) string {
 		if place == hourField {
 			span = strings.ReplaceAll(span, "24", "0")
 		}
-		if from, to, isRange := strings.Cut(span, "-"); isRange {
+		if from, to, isRange := strings.Cut(span, "-"); place == weekdayField && from == "7" && isRange {
+			span = "0-" + to
+		} else if isRange {
 			span = fmt.Sprintf("%s-%d,%d-%s", from, fieldBounds[place][1], fieldBounds[place][0], to)
 		}
 		items[i] = cmp.Or(span, "*"+item)

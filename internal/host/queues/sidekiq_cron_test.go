@@ -20,11 +20,14 @@ func TestARuleOfSidekiqCronIsRead(t *testing.T) {
 		require.Equal(t, hours*time.Hour, next(rule, "").Sub(saturdayNoon), rule)
 	}
 	for rule, hours := range map[string]time.Duration{
+		"0 3 * * 7-2": 15, "0 13 * * 7-2": 25, "0 0-24 * * *": 1,
 		"0 22-6 * * *": 10, "0 3 * * fri-mon": 15, "0 3 * 11-6 *": 15, "0 /6 * * *": 6, "0 24 * * *": 12, "0 3 * * * +09:00": 6, "0 3 * * * -0100": 16,
 	} {
 		require.Equal(t, hours*time.Hour, next(rule, ":/etc/localtime").Sub(saturdayNoon), rule)
 	}
 	require.Equal(t, 6*time.Hour, next("0 3 * * *", "Asia/Tokyo").Sub(saturdayNoon))
+	require.Equal(t, 6*time.Hour, next("0 3 * * *", ":Asia/Tokyo").Sub(saturdayNoon))
+	require.Equal(t, time.Hour, next("0 13 * * *", ":Asia/Tokyo").Sub(saturdayNoon), "the gem may not know that form")
 	for _, rule := range []string{"", "UTC", "TZ=UTC", ", * * * * *", "0 0 30 2 *", "@every 1s", "0 3 * * * ../etc"} {
 		require.Zero(t, next(rule, ""), rule)
 	}

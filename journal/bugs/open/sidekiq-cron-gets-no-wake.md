@@ -9,6 +9,8 @@ Status: partly fixed. Rank C.
 **Fixed** for rules of five or six plain fields. The stack wakes when one is due, and stays up until the gem has enqueued it, or has given up after its minute.
 We ran the gem's 1.8, and only read its 2.
 
+A tester, a model, found no wake for the days `7-2`, which are now read, and one at the wrong hour under `TZ=:Asia/Tokyo`. We could not install the gem to see how it reads that form, so such an app is woken both in that zone and in UTC.
+
 **What failed.** Rules stay in Redis when the gem is removed, so we rested one that had missed a time. A tester showed that a new rule or a pause then cost 30 minutes of runs. The guess is gone.
 
 **Cost.** An app with a rule for every minute hardly sleeps. A rule whose gem is gone wakes its app until it is deleted.
