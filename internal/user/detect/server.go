@@ -24,6 +24,8 @@ var (
 	// listeningScript is narrower: libraries for browsers may use Node's modules as clients.
 	listeningScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["'](express|fastify|koa|@hapi/hapi|hono|restify|polka|socket\.io|@nestjs/core|@adonisjs/core)["']|` +
 		`\b(Bun|Deno)\.serve\(|\bcreate(Secure)?Server\(|\bWebSocketServer\s*[,}]|\bWebSocket\.Server\(`)
+	// wsImport has what a script binds the ws module to.
+	wsImport = regexp.MustCompile(`([\w$]+|\{[^{}]*\})\s*(?:=\s*require\s*\(|\bfrom)\s*["']ws["']`)
 	// hostedFunction is how a script in a functionFolder takes a request at Vercel, Netlify and their like.
 	hostedFunction = regexp.MustCompile(`(export default|module\.exports\s*=)[\w\s]*\(\s*req(uest)?\b|\bexports?[.\s][\w\s]*\b(handler|onRequest\w*|GET|POST)\s*[=(:]`)
 	functionFolder = regexp.MustCompile(`^(api|(netlify/)?functions)/`)
@@ -34,6 +36,15 @@ var (
 	serverLibrary = regexp.MustCompile(`(?im)^\s*(import|from|require|use|using)\b.*\b(flask|fastapi|django|bottle|starlette|quart|sanic|tornado|aiohttp|streamlit|wsgiref|net\.httpserver|cgi|` +
 		`sinatra|rack|webrick|mojolicious|servlet|springframework|ktor|aspnetcore|actix_web|axum|rocket|plug|phoenix)\b|\bdef do_POST\(|\(\S*BaseHTTPRequestHandler\)|"net/http"|"github\.com/(gin-gonic|labstack|gofiber)/`)
 )
+
+// listens reports whether a script makes a server, also that of ws, which is a client too.
+func listens(code string) bool {
+	const server = `(WebSocket)?Server\b`
+	return listeningScript.MatchString(code) || matches(`\brequire\s*\(\s*["']ws["']\s*\)+\.`+server, code) ||
+		slices.ContainsFunc(wsImport.FindAllStringSubmatch(code, -1), func(bound []string) bool {
+			return matches(`[{,]\s*`+server, bound[1]) || matches(`[\s=(]`+regexp.QuoteMeta(strings.ToValidUTF8(bound[1], ""))+`\.`+server, code)
+		})
+}
 
 // hasServer reports whether the pages may be only a part of an app, whose source must not be published.
 // All that would be is searched, and the top.
@@ -71,7 +82,7 @@ func (f *folder) serverSource(top string, enters, isForBrowsers func(name string
 		} else if !scriptName.MatchString(name) || strings.Contains(path.Base(name), ".min.") {
 			return false
 		} else if isForBrowsers(name) {
-			return serverScript.MatchString(f.scan(name)) && listeningScript.MatchString(f.code(name))
+			return serverScript.MatchString(f.scan(name)) && listens(f.code(name))
 		}
 		text := f.scan(name)
 		return serverScript.MatchString(text) || functionFolder.MatchString(name) && hostedFunction.MatchString(text)

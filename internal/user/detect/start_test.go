@@ -202,6 +202,11 @@ func TestAServersScriptAmongThePagesIsNotPublished(t *testing.T) {
 			{files{"public/api.js": `const app = require("express")()`}, "a server's source"},
 			{files{"public/js/mail.mjs": "import http from 'node:http'\nhttp.createServer(send)"}, "a server's source"},
 			{files{"public/hub.js": `const {WebSocketServer} = require("ws")`}, "a server's source"},
+			{files{"public/hub.js": `const ws = require("ws"); new ws.Server({port})`}, "a server's source"},
+			{files{"public/hub.js": `import * as WS from "ws"; new WS.WebSocketServer(options)`}, "a server's source"},
+			{files{"public/hub.js": `const {Server: Hub} = require("ws")`}, "a server's source"},
+			{files{"public/hub.js": `var Hub = require("ws").Server`}, "a server's source"},
+			{files{"public/hub.js": `var ws = require("ws"); new ws(url); new rpc.Server({})`}, "static="},
 			{files{"public/a.js": `Bun.serve({})`}, "a server's source"},
 			{files{"public/chat.js": `Socket = window.WebSocket || require("ws") // as in require("express")`}, "static="},
 		})
