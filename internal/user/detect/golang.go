@@ -36,6 +36,8 @@ func asksForGo(f *folder) plan.Runtime {
 	return r
 }
 
+var forTests = regexp.MustCompile(`^(bench(marks?)?|tests?|e2e|mocks?|fakes?)/`)
+
 func planGo(f *folder, given Given) App {
 	// go install names a program after its folder, or after the one above a /v2.
 	module := regexp.MustCompile(`/v\d+$`).ReplaceAllString(find(`(?m)^module\s+"?([^\s"]+)`, f.text("go.mod")), "")
@@ -60,7 +62,8 @@ func planGo(f *folder, given Given) App {
 	for _, dir := range targets {
 		name := nameOf(dir)
 		namesakes := slices.DeleteFunc(slices.Clone(mains), func(other string) bool {
-			return nameOf(other) != name || !slices.Contains(targets, other) && strings.Count(other, "/") >= strings.Count(dir, "/")
+			isRival := strings.Count(other, "/") < strings.Count(dir, "/") || forTests.MatchString(dir) && !forTests.MatchString(other)
+			return nameOf(other) != name || !slices.Contains(targets, other) && !isRival
 		})
 		if len(namesakes) == 1 || given.Build != "" {
 			packages = append(packages, quoted("./"+strings.TrimPrefix(dir, ".")))

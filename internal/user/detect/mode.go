@@ -15,8 +15,9 @@ var (
 	// anyMode may be meant for the builder, or for another tool.
 	anyMode = regexp.MustCompile(`(?i)(?:\bmode|\s-m)["']?(?:\s*[=:,]\s*|\s+)["']?(?:\$\{\w+:-)?([\w.-]+|\$)`)
 	// scriptCall has the script and its arguments, and scriptsCall the names of several.
-	scriptCall  = regexp.MustCompile(`\b(?:npm|pnpm|yarn|bun|node --run)(?:\s+(?:-\S+|run|run-script))*\s+([\w:.-]+)(.*)`)
+	scriptCall  = regexp.MustCompile(`\b(?:npm|pnpm|yarn|bun|node --run|npm_execpath\}?"?)(?:\s+(?:--loglevel\s+\w+|-\S+|run|run-script))*\s+([\w:.-]+)(.*)`)
 	scriptsCall = regexp.MustCompile(`\b(?:run-[sp]|npm-run-all2?)\s(.*)`)
+	shellWord   = regexp.MustCompile(`"[^"]*"|'[^']*'|\S+`)
 )
 
 // commandsOf returns the simple commands of a line, and of the scripts that it runs.
@@ -32,8 +33,9 @@ func (p packageJSON) commandsOf(line string) []string {
 	}
 	for i := 0; i < len(commands); i++ {
 		if call := scriptsCall.FindStringSubmatch(commands[i]); call != nil {
-			for name := range strings.FieldsSeq(call[1]) {
-				follow(strings.Trim(name, `"'`), "")
+			for _, word := range shellWord.FindAllString(call[1], -1) {
+				name, arguments, _ := strings.Cut(strings.Trim(word, `"'`), " ")
+				follow(name, " "+arguments)
 			}
 		} else if call := scriptCall.FindStringSubmatch(commands[i]); call != nil {
 			follow(call[1], call[2])

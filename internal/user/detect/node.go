@@ -174,6 +174,7 @@ func planNode(f *folder, given Given) App {
 	if p.uses("next") {
 		found.Exclude = append(found.Exclude, "/.next")
 		found.Plan.Caches, found.Scratch = append(found.Plan.Caches, ".next/cache"), []string{".next/cache"}
+		found.Plan.Steps = withoutCache(".next/cache/fetch-cache", found.Plan.Steps) // the data that the last build's pages read
 	}
 	for tool, prefix := range envReaders {
 		if p.uses(tool) {

@@ -12,6 +12,7 @@ import (
 func TestNoCacheIsUsedThatMissesAnInput(t *testing.T) {
 	expect(t, nil, []expectation{
 		{files{"Gemfile": "gem 'rails'\n", "config/application.rb": ""}, "rm -rf tmp/cache;"},
+		{files{"package.json": `{"dependencies": {"next": "15"}, "scripts": {"build": "next build", "start": "next start"}}`}, "rm -rf .next/cache/fetch-cache;"},
 		{files{"go.mod": "module s\n", "main.go": program, "price/c.go": "package price\nimport \"C\"\n"}, "/go-build;"},
 	})
 	assert.NotContains(t, describe(t, Given{}, files{"go.mod": "module s\n", "main.go": program + `const grade = "C"`}), "rm -rf")
@@ -50,9 +51,24 @@ func TestTheModeIsThatOfTheScriptsThatRun(t *testing.T) {
 	}
 }
 
+func TestAGoProgramForTestsIsNotServedInPlaceOfItsNamesake(t *testing.T) {
+	expect(t, files{"go.mod": "module s\n", "cmd/server/a.go": program}, []expectation{
+		{files{"benchmarks/server/a.go": program}, "benchmarks/server and cmd/server would each be"},
+		{files{"api/server/a.go": program}, "-trimpath ./api/server;"},
+		{files{"test/server/a.go": program}, "-trimpath ./cmd/server;"},
+	})
+	expect(t, files{"go.mod": "module s\n", "bench/server/a.go": program}, []expectation{
+		{nil, "-trimpath ./bench/server;"},
+		{files{"test/server/a.go": program}, "-trimpath ./bench/server;"},
+		{files{"shop/cmd/server/a.go": program}, "would each be"},
+	})
+	project := files{"go.mod": "module s\n", "cmd/server/a.go": program, "bench/server/a.go": program}
+	assert.Regexp(t, "^web=bin/server;.*go install ./cmd/server", describe(t, Given{Runtime: "go", Build: "go install ./cmd/server"}, project))
+}
+
 func TestTheAlphabetPicksNoGoProgram(t *testing.T) {
-	plan := describe(t, Given{}, files{"go.mod": "module s\n", "cmd/server/a.go": program, "benchmarks/server/a.go": program})
-	known.Bug(t, "go-namesakes", func(t known.T) { assert.NotContains(t, plan, "-trimpath ./benchmarks/server") })
+	plan := describe(t, Given{}, files{"go.mod": "module s\n", "cmd/server/a.go": program, "admin/server/a.go": program})
+	known.Bug(t, "go-namesakes", func(t known.T) { assert.NotContains(t, plan, "-trimpath ./admin/server") })
 }
 
 func TestALocalInstallDoesNotEndAnAppsBuilds(t *testing.T) {
@@ -64,6 +80,10 @@ func TestALocalInstallDoesNotEndAnAppsBuilds(t *testing.T) {
 func TestAModeIsSeenThroughAnyRunner(t *testing.T) {
 	p := packageJSON{Scripts: map[string]any{"build": "vite build --mode stage", "plain": "vite build"}}
 	for _, command := range []string{"npm --loglevel warn run build", "$npm_execpath run build", `run-p "plain -- --mode stage"`} {
-		known.Bug(t, "wrapper-hides-mode", func(t known.T) { assert.Equal(t, "stage", sureMode(p, command), command) })
+		assert.Equal(t, "stage", sureMode(p, command), command)
 	}
+	for _, command := range []string{"npm --prefix docs run build", `run-p "lint -- build" plain`, `run-p "lint -- --mode stage" plain`} {
+		assert.Empty(t, sureMode(p, command), command)
+	}
+	known.Bug(t, "wrapper-hides-mode", func(t known.T) { assert.Equal(t, "stage", sureMode(p, "M=stage; vite build --mode $M")) })
 }

@@ -14,4 +14,6 @@ The first version also refused folders that build no Go, and counted excluded pr
 
 **Tests.** `TestChancePicksNoneOfTwoGoProgramsOfOneName` and `TestNamesakesThatLeaveNothingToChanceAreNotRefused`.
 
-**Still open.** A tester, a model, saw `benchmarks/server` served in place of `cmd/server`. Refusing every such pair was tried, and refused folders that had deployed rightly. `TestTheAlphabetPicksNoGoProgram` is expected to fail.
+A tester, a model, then saw `benchmarks/server` served in place of `cmd/server`. A choice in a top folder for tests, mocks or benchmarks is now refused if it has a namesake elsewhere (`TestAGoProgramForTestsIsNotServedInPlaceOfItsNamesake`).
+
+**Still open.** `admin/server` still goes before `cmd/server`. Refusing every such pair was tried, and refused folders that had deployed rightly. `TestTheAlphabetPicksNoGoProgram` is expected to fail.
