@@ -369,6 +369,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
 | [workers-off-drops-jobs](bugs/fixed/workers-off-drops-jobs.md) | A | With its workers turned off, an app lost its waiting jobs in a crash | fixed |
 | [wrong-clock-drops-points](bugs/fixed/wrong-clock-drops-points.md) | A | One node's wrong clock dropped the points of every app that it was home to | fixed |
+| [ws-server-is-published](bugs/fixed/ws-server-is-published.md) | A | A site published a `ws` server that lay in `public`. | fixed |
 | [shared-app-connections](bugs/fixed/shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | fixed |
 | [backup-beside-freeze](bugs/fixed/backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | fixed |
 | [cache-reply-kills-node](bugs/fixed/cache-reply-kills-node.md) | B2 | One odd reply on an app's cache port crashed its node, and then each node that took the app over. | fixed |
@@ -494,6 +495,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
 | [nameless-app-gets-no-fork](bugs/fixed/nameless-app-gets-no-fork.md) | B | A removed node that returned while an app lacked its name did not report the writes that only it had. | fixed |
 | [namesake-stands-in](bugs/fixed/namesake-stands-in.md) | B | A restore gave back an earlier app of the same name, in place of a damaged one | fixed |
+| [next-build-reads-old-data](bugs/fixed/next-build-reads-old-data.md) | B | A Next.js redeploy made its pages from the data of an earlier build. | fixed |
 | [next-page-goes-back](bugs/fixed/next-page-goes-back.md) | B | A page that Next.js had refreshed went back to that of build time at each boot. | fixed |
 | [next-page-goes-back-elsewhere](bugs/fixed/next-page-goes-back-elsewhere.md) | B | A page that Next.js had refreshed went back at a restart, if its build was not in `.next`. | fixed |
 | [no-start-booted-after-crash](bugs/fixed/no-start-booted-after-crash.md) | B | A crash during an import booted a release that was deployed with `--no-start`. | fixed |
@@ -698,6 +700,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
+| [far-release-times-wrap](bugs/fixed/far-release-times-wrap.md) | C | A release's file that was dated after 2262 got a time in the past. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
@@ -716,6 +719,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
+| [interrupted-client-blames-node](bugs/fixed/interrupted-client-blames-node.md) | C | A client that was sent a signal said that it had lost the node. | fixed |
 | [issuer-outage-locks-out](bugs/fixed/issuer-outage-locks-out.md) | C | A short outage of the certificate issuer denied apps their certificates for three hours. | fixed |
 | [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
