@@ -2,7 +2,7 @@
 
 Status: partly fixed. Rank C.
 
-**Found by** a tester, a model, as a lead, and shown in the model of `internal/front/line`. All numbers are the model's.
+**Found by** a tester, a model, as a lead, and shown in the model of `internal/front/line`. The numbers are the model's unless said otherwise.
 
 **How it showed.** An app of 50 answers a second got 150 a second for 2 s in every 4. In the second minute it answered nobody, and had no limit.
 
@@ -16,6 +16,8 @@ And a demand has not fallen if the next wave has begun.
 | Before | 95 | 116 |
 | Before, and never lifting for a fallen demand | 65 | Not run |
 | Now | 21 | 16 |
+
+On a real node, three such apps gave 0, 198 and 315 answers from second 32 to 56. Now they give 552, 559 and 568 (one run each).
 
 **What failed.** Counting every client who left gave 17 to 22, but long polls whose clients leave were then refused long after one burst, in up to 14 runs of 20.
 
