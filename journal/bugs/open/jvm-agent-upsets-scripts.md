@@ -10,4 +10,6 @@ Status: partly fixed. Rank C.
 
 **What remains.** The node does not read scripts. One that begins with `unset JAVA_TOOL_OPTIONS` works. Giving the agent only to commands that name `java` would bring back expired values for Gradle's and Tomcat's scripts. Attaching it before the first sleep needs a signal that ends a JVM under `-Xrs`.
 
+**What failed.** OpenJDK 17 announces `JDK_JAVA_OPTIONS` and `_JAVA_OPTIONS` too, all three also under `-XX:-DisplayVMOutput -Xlog:disable`. It ignores `.hotspotrc`, with a warning in the same place.
+
 **Test.** `TestAStartScriptReadsJavasVersion`, expected to fail.
