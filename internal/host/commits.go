@@ -27,7 +27,7 @@ const (
 // A freeze that follows at once flushes those that came in between.
 func (in *Instance) FlushCommits(ctx context.Context) {
 	if p := in.running()[app.DB]; p != nil {
-		flushCommits(ctx, pointPatience, p.dialUnlessFrozen)
+		wait.For(ctx, flushCommits(ctx, pointPatience, p.dialUnlessFrozen))
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.traffic.lastServed = time.Now()
@@ -44,19 +44,30 @@ func (in *Instance) mayHaveUnflushed(db *process) bool {
 	return used || !db.net.box.WasSilent(db.Port, recentWithin)
 }
 
-func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) {
+// flushCommits returns how much longer the database must run to do that itself, if it could not be told to.
+func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
-	conn, err := dial(ctx)
-	if err == nil {
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		if err = service.FlushLog(conn); err == nil {
-			_, _ = io.Copy(io.Discard, conn) // until its process has gone, so that no save meets it
+	for _, role := range []string{service.PostgresUser, service.BackupRole} {
+		if err := flushAs(ctx, role, dial); err == nil || errors.Is(err, ErrBusy) { // a freeze has seen to it
+			return 0
 		}
 	}
-	if err != nil && !errors.Is(err, ErrBusy) { // a freeze has seen to it
-		wait.For(ctx, selfFlushWithin-time.Since(began))
+	return max(selfFlushWithin-time.Since(began), 0)
+}
+
+func flushAs(ctx context.Context, role string, dial func(context.Context) (net.Conn, error)) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
+	conn, err := dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	err = service.FlushLog(conn, role)
+	_, _ = io.Copy(io.Discard, conn) // until its process has gone, so that no save meets it
+	return err
 }

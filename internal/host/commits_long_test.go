@@ -33,3 +33,15 @@ func TestASleepWritesWhatAnAppsOwnTimerHasCommitted(t *testing.T) {
 	s.restart() // from the volumes alone, as a fork of the sleep's point
 	require.Equal(t, "1", s.mustRun(`psql "$DATABASE_URL" -Atc 'SELECT count(*) FROM t'`))
 }
+
+func TestADatabaseThatRefusesAFlushDoesNotRunOnAgainstAFrozenApp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`setInterval(() => require("fs").appendFileSync("/data/alive", "."), 1)`)
+	s.mustRun(`psql "$DATABASE_URL" -c '\connect template1' -c 'ALTER DATABASE app ALLOW_CONNECTIONS false'`)
+	began := time.Now()
+	require.NoError(t, s.Freeze(s.context()))
+	alive, err := os.Stat(s.volume[app.Web] + "/alive")
+	require.NoError(t, err)
+	require.Greater(t, alive.ModTime().Sub(began), selfFlushWithin/4, "the app runs while its database is waited for")
+}

@@ -22,6 +22,9 @@ import (
 // settleLimit is stopped cleanly, but not before settleTries: one try of a large app can take that long.
 const settleStep, settleLimit, settleTries = 25 * time.Millisecond, 3 * time.Second, 12
 
+// An app gets this long to read what its database sent between their two freezes.
+const drainStep, drainTries = 200 * time.Millisecond, 3
+
 // Freeze stops every running part, after waiting for those that are starting. If it
 // fails, nothing is frozen. Close the connections from Dial first.
 func (in *Instance) Freeze(ctx context.Context) error {
@@ -31,7 +34,11 @@ func (in *Instance) Freeze(ctx context.Context) error {
 	defer in.sleepMu.Unlock()
 	in.sweepSessions()
 	in.liftIdleTimeout(ctx)
-	return in.freeze(ctx)
+	err := in.freeze(ctx)
+	if db := in.running()[app.DB]; err == nil && db != nil && db.selfFlush > 0 {
+		return in.runFor(ctx, db.selfFlush) // alone, it would pile up answers and time transactions out
+	}
+	return err
 }
 
 // Thaw lets a frozen instance run on. Call it after Save has returned, and never once
@@ -86,8 +93,8 @@ func (in *Instance) freezeParts(ctx context.Context) map[app.Part]error {
 		return proc.freeze(ctx)
 	})
 	if db != nil && len(failures) == 0 {
-		if in.mayHaveUnflushed(db) {
-			flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
+		if db.selfFlush = 0; in.mayHaveUnflushed(db) {
+			db.selfFlush = flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
 		}
 		failures[app.DB] = db.freeze(ctx)
 	}
@@ -219,6 +226,8 @@ func (in *Instance) Save(ctx context.Context) (Sealed, error) {
 			return Sealed{}, context.Cause(ctx)
 		case busy && (time.Since(firstBusy) < settleLimit || tries < settleTries):
 			err = in.runFor(ctx, settleStep)
+		case errors.Is(err, link.ErrTooLarge) && tries < drainTries && in.running()[app.DB] != nil:
+			err = in.runFor(ctx, drainStep)
 		case culprit != "" && (busy || isUnsupported(err)):
 			err = in.stopFrozen(ctx, culprit, cleanStopNote(err))
 		default:

@@ -58,7 +58,7 @@ func encode(ends []end) ([]byte, error) {
 		return nil, fmt.Errorf("encode links: %w", err)
 	}
 	if len(body) >= maxSavedBytes {
-		return nil, errTooLarge
+		return nil, ErrTooLarge
 	}
 	return append([]byte{formatVersion}, body...), nil
 }

@@ -17,8 +17,9 @@ import (
 const maxSockets = 1024
 
 var (
-	errTooMany  = &fdstate.Unsupported{What: fmt.Sprintf("more than %d TCP sockets", maxSockets)}
-	errTooLarge = &fdstate.Unsupported{What: fmt.Sprintf("more than %d MiB of unread bytes on TCP connections", maxSavedBytes>>20)}
+	errTooMany = &fdstate.Unsupported{What: fmt.Sprintf("more than %d TCP sockets", maxSockets)}
+	// ErrTooLarge may pass once the parts have read some more.
+	ErrTooLarge = &fdstate.Unsupported{What: fmt.Sprintf("more than %d MiB of unread bytes on TCP connections", maxSavedBytes>>20)}
 )
 
 // Save gathers the sockets for one seal: those of the frozen parts, as they are
@@ -150,7 +151,7 @@ func (t *Table) describe(sockets []socket, serverPorts []int) ([]end, error) {
 		}
 		e.Shut, e.Owing = e.Shut && e.Condition != reset, e.Condition == paired
 		if total += len(e.Unread); total > maxSavedBytes {
-			return nil, errTooLarge
+			return nil, ErrTooLarge
 		}
 	}
 	return ends, nil

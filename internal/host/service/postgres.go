@@ -96,7 +96,7 @@ func (p Programs) postgres(cluster string, port int, moreSettings []string) Serv
 
 // probePostgres logs in, because the port opens before recovery is over.
 func probePostgres(conn net.Conn) error {
-	refusal, err := logIn(conn)
+	refusal, err := logIn(conn, PostgresUser)
 	const cannotConnectNow = "57P03"
 	switch {
 	case err == nil && refusal == nil:
@@ -110,7 +110,7 @@ func probePostgres(conn net.Conn) error {
 // rehearsePostgres has a new backend plan and run a query, for which it reads much of the catalog.
 func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 	const query = "SELECT count(*) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid WHERE c.relname = 'pg_am' AND a.attnum > 0"
-	refusal, err := logIn(conn)
+	refusal, err := logIn(conn, PostgresUser)
 	if err == nil && refusal == nil {
 		_, err = exchange(conn, &pgproto3.Query{String: query})
 	}
@@ -118,31 +118,35 @@ func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 }
 
 // Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
-func Checkpoint(conn net.Conn) error { return runSession(conn, "CHECKPOINT") }
+func Checkpoint(conn net.Conn) error { return runSession(conn, PostgresUser, "CHECKPOINT") }
+
+// BackupRole has connections that the app cannot take. An old cluster lacks it.
+const BackupRole = "backup"
 
 // FlushLog has the server sync its asynchronous commits, by a synchronous one behind them. With none it writes nothing.
-func FlushLog(conn net.Conn) error {
-	return runSession(conn, `SET synchronous_commit = on; SET search_path = pg_catalog;
+func FlushLog(conn net.Conn, role string) error {
+	return runSession(conn, role, `SET synchronous_commit = on; SET search_path = pg_catalog;
 		SELECT pg_logical_emit_message(true, 'flush', '') WHERE pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn()`)
 }
 
-func runSession(conn net.Conn, query string) error {
-	refusal, err := logIn(conn)
+func runSession(conn net.Conn, role, query string) error {
+	refusal, err := logIn(conn, role)
 	if err == nil && refusal == nil {
 		refusal, err = exchange(conn, &pgproto3.Query{String: query})
 	}
+	if err == nil {
+		_, err = conn.Write([]byte(postgresFarewell))
+	}
 	if refusal != nil {
 		return fmt.Errorf("PostgreSQL says: %s", refusal.Message)
-	} else if err == nil {
-		_, err = conn.Write([]byte(postgresFarewell))
 	}
 	return err
 }
 
-func logIn(conn net.Conn) (refusal *pgproto3.ErrorResponse, err error) {
+func logIn(conn net.Conn, role string) (refusal *pgproto3.ErrorResponse, err error) {
 	return exchange(conn, &pgproto3.StartupMessage{
 		ProtocolVersion: pgproto3.ProtocolVersion30,
-		Parameters:      map[string]string{"user": PostgresUser, "database": PostgresDatabase},
+		Parameters:      map[string]string{"user": role, "database": PostgresDatabase},
 	})
 }
 
