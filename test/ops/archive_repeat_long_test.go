@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
@@ -47,4 +48,28 @@ func TestALostAppThatTheArchiveLacksFailsByName(t *testing.T) {
 	said, err := c.Command("restore-cluster").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(said), "shop: ")
+}
+
+func TestARestoreDoesNotReplaceAnAppThatHasOnlyLostItsName(t *testing.T) {
+	t.Parallel()
+	c, _ := startArchiving(t, harness.Options{Nodes: 1})
+	n, old := c.Nodes[0], filepath.Join(harness.TempDir(t), "shard")
+	shard := filepath.Join(n.Dir, "groups", string(directory.ShardOfName("blog").Group()))
+	c.Eventually("the shard is made", func() bool { return c.Command("ls").Run() == nil })
+	n.Stop(c.Context())
+	require.NoError(t, os.CopyFS(old, os.DirFS(shard)))
+	c.Restart(n)
+	c.Deploy("blog", harness.Folder(t, map[string]string{"index.html": "hello"}))
+	awaitArchived(c, "blog")
+	id := c.Status("blog").ID
+	n.Stop(c.Context())
+	require.NoError(t, os.RemoveAll(shard))
+	require.NoError(t, os.CopyFS(shard, os.DirFS(old)))
+	c.Restart(n)
+
+	said, err := c.Command("restore-cluster", "--app", "blog").CombinedOutput()
+	require.Error(t, err, string(said))
+	require.Contains(t, string(said), "without its name")
+	c.Tidewell("recover", "--all", "--yes")
+	require.Equal(t, id, c.Status("blog").ID)
 }

@@ -115,6 +115,15 @@ func (r *Repairer) IsWhole(ctx context.Context, id app.ID) (bool, error) {
 	return whole && !r.Directory.Abandoned(id), err
 }
 
+// Remains reports whether a node holds a stack that nobody has ended, and which others may.
+func (r *Repairer) Remains(ctx context.Context, id app.ID) (held bool, silent []peer.ID, _ error) {
+	if released, err := r.Directory.Released(ctx, id); err != nil || released || r.Directory.Abandoned(id) {
+		return false, nil, err
+	}
+	found, err := r.replicasOf(ctx, directory.GroupID(id))
+	return len(found.replicas) > 0, found.awaited(found.silent), err
+}
+
 // FreeNameIfLost takes the name from a stack whose nodes have all been removed.
 func (r *Repairer) FreeNameIfLost(ctx context.Context, id app.ID) error {
 	known, err := r.Directory.Locate(ctx, directory.GroupID(id))

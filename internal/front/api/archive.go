@@ -245,23 +245,6 @@ func (a *API) createToUnarchive(call *stackCall) error {
 	return a.createIfNew(call, a.Cluster.Placement.Pick)
 }
 
-// freeNameFor leaves a lost app its name if nothing can take its place, so that it can still be destroyed.
-func (a *API) freeNameFor(ctx context.Context, asked client.Unarchive) error {
-	if here, err := a.holderOf(ctx, asked.ID.Name()); err != nil {
-		return err
-	} else if here.ID == asked.ID {
-		lineage, err := a.openLineage(ctx, asked.ArchiveSource)
-		if err != nil {
-			return err
-		} else if stored, err := lineage.Stored(ctx); err != nil {
-			return err
-		} else if !slices.Contains(stored, asked.ID) {
-			return failure(http.StatusNotFound, "the archive holds no point of %s", asked.ID)
-		}
-	}
-	return a.Cluster.Repair.FreeNameIfLost(ctx, asked.ID)
-}
-
 func (a *API) unarchive(w http.ResponseWriter, call stackCall) error {
 	point, err := a.fillFromArchive(call)
 	if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {

@@ -80,7 +80,13 @@ func (r *Roster) inheritDestroyed(last Roster, retired directory.Retirements) (o
 			outdated[id.Name()] = true
 		}
 	}
-	for _, id := range slices.AppendSeq(retired.Origins(), maps.Keys(last.Origins)) {
+	origins := slices.AppendSeq(retired.Origins(), maps.Keys(last.Origins))
+	for id, origin := range last.RestoredFrom { // the directory may have lost its notes of these
+		for ; r.Destroyed[id] && origin.Name() == id.Name(); origin = last.RestoredFrom[origin] {
+			origins = append(origins, origin)
+		}
+	}
+	for _, id := range origins {
 		if !r.Apps[id] && !r.Destroyed[id] {
 			r.Destroyed[id], r.Origins[id] = true, true
 		}

@@ -127,6 +127,19 @@ func TestAnAppThatHasItsNameAgainIsNotDestroyed(t *testing.T) {
 	})
 }
 
+func TestTheOriginsOfADestroyedCopyEndWithItThoughTheirNotesAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := archiverInFolder(t)
+		storePoints(t, a, "blog.a", "shop.a", "shop.b")
+		roll(t, a, Roster{Apps: map[app.ID]bool{"blog.a": true, "shop.a": true}}, nil)
+		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.b": true}}, nil)
+		origins := map[app.ID]app.ID{"shop.c": "shop.b", "shop.b": "shop.a", "shop.a": "blog.a"}
+		roll(t, a, Roster{Apps: map[app.ID]bool{"shop.c": true}, RestoredFrom: origins}, nil)
+		roll(t, a, Roster{}, directory.Retirements{"app/shop": {"released:shop.c"}})
+		require.Equal(t, map[app.ID]Fate{"blog.a": Lost, "shop.a": Destroyed, "shop.b": Destroyed}, fates(t, a, roll(t, a, Roster{}, nil)))
+	})
+}
+
 func TestAShardThatHasForgottenADestructionDoesNotUndoIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		exported, err := cbor.Marshal(map[int]any{1: token.Grant{Name: "former", Apps: []string{"shop"}}})
