@@ -337,6 +337,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
+| [restore-doubles-nameless-app](bugs/fixed/restore-doubles-nameless-app.md) | A | `restore-cluster` put the archive's older copy in the place of a living app that had lost its name. | fixed |
 | [restore-loses-way-back](bugs/fixed/restore-loses-way-back.md) | A | A restore could drop its own way back and every mark, and that point lacked what was written during the load. | fixed |
 | [restore-takes-former-lineage](bugs/fixed/restore-takes-former-lineage.md) | A | After a partial loss, `restore-cluster` brought back a former cluster's data, and tokens that had been revoked since. | fixed |
 | [restored-token-covers-next-owner](bugs/fixed/restored-token-covers-next-owner.md) | A | A restored token covered the next owner of a destroyed app's name. | fixed |
@@ -454,7 +455,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [damaged-release-boots](bugs/fixed/damaged-release-boots.md) | B | An app booted on damaged files if the damage did not stop it. | fixed |
+| [database-runs-against-frozen-app](bugs/fixed/database-runs-against-frozen-app.md) | B | A database whose connections were all taken ran for 0.6 s against a frozen app, which cost it sessions and images. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
+| [destroyed-copy-revives-origin](bugs/fixed/destroyed-copy-revives-origin.md) | B | A destroyed app came back with its oldest data, if the note of its origin had been lost. | fixed |
 | [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
 | [discarded-replica-loses-release](bugs/fixed/discarded-replica-loses-release.md) | B | A removed node that came back could delete the release that its fork was going to need. | fixed |
 | [django-migrates-other-settings](bugs/fixed/django-migrates-other-settings.md) | B | Django was migrated under other settings than it was served with. | fixed |
