@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -169,6 +170,18 @@ func (n *node) write(id app.ID, text string) {
 	eventually(n.t, func(c *assert.CollectT) {
 		require.NoError(c, n.lead(id, func(ctx context.Context, g *group.Handle) error {
 			_, _, err := g.Propose([]byte(text)).Wait(ctx)
+			return err
+		}))
+	})
+}
+
+// writeLarge waits for its proposal, where write would pile up copies of it.
+func (n *node) writeLarge(id app.ID, bytes int) {
+	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
+	defer cancel()
+	eventually(n.t, func(c *assert.CollectT) {
+		require.NoError(c, n.lead(id, func(_ context.Context, g *group.Handle) error {
+			_, _, err := g.Propose([]byte(strings.Repeat("x", bytes))).Wait(ctx)
 			return err
 		}))
 	})

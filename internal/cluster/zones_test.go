@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -124,7 +123,7 @@ func TestRepairLeavesATenthOfADisk(t *testing.T) {
 	require.NoError(t, unix.Mount("", target.cfg.Dir, "", unix.MS_REMOUNT, fmt.Sprint("size=", diskBytes)))
 	start(nodes...)
 	small, large := deployOn("small", nodes[:3]...), deployOn("large", nodes[:3]...)
-	nodes[1].write(large.ID, strings.Repeat("x", 2*spareBytes))
+	nodes[1].writeLarge(large.ID, 2*spareBytes)
 	requireOnly(nodes, small, large)
 	filler, err := unix.Open(target.cfg.Dir, unix.O_TMPFILE|unix.O_WRONLY, 0o600)
 	require.NoError(t, err)

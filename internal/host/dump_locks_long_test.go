@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
 )
 
 func TestJobsThatEachLockTheirOwnTableKeepNoDumpOut(t *testing.T) {
@@ -33,4 +35,24 @@ func TestJobsThatEachLockTheirOwnTableKeepNoDumpOut(t *testing.T) {
 	dumped.Store(true)
 	jobs.Wait()
 	require.NoError(t, err)
+}
+
+func TestAJobThatRefreshesAViewAndThenTruncatesKeepsNoDumpOut(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	db := s.database()
+	_, err := db.Exec(s.context(), "CREATE TABLE staged (n int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM staged")
+	require.NoError(t, err)
+	var dumped atomic.Bool
+	var job sync.WaitGroup
+	job.Go(func() {
+		for err == nil && !dumped.Load() {
+			_, err = db.Exec(s.context(), "BEGIN; REFRESH MATERIALIZED VIEW total; SELECT pg_sleep(0.3); TRUNCATE staged; COMMIT")
+		}
+	})
+	_, refusal := s.DumpDatabase(s.context(), io.Discard, io.Discard)
+	dumped.Store(true)
+	job.Wait()
+	require.NoError(t, err)
+	known.Bug(t, "view-refresh-keeps-dump-out", func(t known.T) { assert.NoError(t, refusal) })
 }

@@ -104,7 +104,10 @@ func FuzzMetadata(f *testing.F) {
 			return
 		}
 		if family, err := planFamily(saved); err == nil {
-			b := newProgram(programInput{tree: saved, family: family, descriptors: noDescriptors{}, watches: make([]pager.Watch, len(saved.Processes))})
+			b := newProgram(programInput{
+				tree: saved, family: family, absence: newAbsence(saved, false, ""),
+				descriptors: noDescriptors{}, watches: make([]pager.Watch, len(saved.Processes)),
+			})
 			require.NoError(t, b.Place(make([]byte, b.Size()), engineStart, stub.Key(0)))
 		}
 	})
