@@ -94,41 +94,41 @@ func TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo(t *testing.T) {
 	const awake = 2 * time.Second
 	ways := strings.Fields("poll usleep sigtimedwait")
 	// A thread that is moved as it falls asleep loses the scheduler's note of that time.
-	processor := `$(taskset -pc $$ | grep -o '[0-9]*$')`
+	self, err := procfs.Self()
+	require.NoError(t, err)
+	status, err := self.NewStatus()
+	require.NoError(t, err)
+	processor := int64(slices.Max(status.CpusAllowedList))
 	part := bootReady(t, "/bin/sh", "-c", fmt.Sprint("exec taskset -c ", processor, " ", compile(t, "waits"), " ", strings.Join(ways, " ")))
 	rest := func(span time.Duration) {
 		awaitRest(t, part)
 		time.Sleep(span) // the passing of time is what is tested
 	}
-	unseenBefore := unseenByScheduler(t)
+	unseenBefore := unseenByScheduler(t, processor)
 	rest(awake)
 	part.Freeze().Thaw()
 	rest(awake)
 	oversleep(t, part, time.Hour-awake*3/2)
 	ended := strings.Fields(part.Ask(""))
 	require.Subset(t, ways, ended, "none may fail or end early")
-	known.Race(t, "waits-end-late", func(t known.T) { require.ElementsMatch(t, ways, ended) })
-
-	var unseen time.Duration
-	for processor, after := range unseenByScheduler(t) {
-		unseen = max(unseen, after-unseenBefore[processor])
+	unseen := unseenByScheduler(t, processor) - unseenBefore
+	t.Logf("the processor's clock missed %v", unseen)
+	if unseen < awake/8 {
+		require.ElementsMatch(t, ways, ended)
 	}
-	t.Logf("a processor's clock missed %v", unseen)
+	known.Race(t, "waits-end-late", func(t known.T) { require.ElementsMatch(t, ways, ended) })
 	oversleep(t, part, unseen) // they may be only that much later
 	require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
 }
 
-// unseenByScheduler returns each processor's time in interrupts, and that which a hypervisor has taken.
-func unseenByScheduler(t *testing.T) map[int64]time.Duration {
+// unseenByScheduler returns a processor's time in interrupts, and that which a hypervisor has taken.
+func unseenByScheduler(t *testing.T, processor int64) time.Duration {
 	files, err := procfs.NewDefaultFS()
 	require.NoError(t, err)
 	stat, err := files.Stat()
 	require.NoError(t, err)
-	unseen := map[int64]time.Duration{}
-	for processor, seconds := range stat.CPU {
-		unseen[processor] = time.Duration((seconds.Steal + seconds.IRQ + seconds.SoftIRQ) * float64(time.Second))
-	}
-	return unseen
+	seconds := stat.CPU[processor]
+	return time.Duration((seconds.Steal + seconds.IRQ + seconds.SoftIRQ) * float64(time.Second))
 }
 
 func TestWaitsThatHideTheirTimeLeftFallDueAfterTheWake(t *testing.T) {

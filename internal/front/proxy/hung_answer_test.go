@@ -29,7 +29,10 @@ func TestAnAnswerThatHasBegunIsCutOnlyIfItStandsStillInAHungApp(t *testing.T) {
 					w.Header().Set("Content-Type", c.kind)
 					for range pieces {
 						_, _ = w.Write(make([]byte, pieceBytes))
-						time.Sleep(c.appPause)
+						select {
+						case <-time.After(c.appPause):
+						case <-t.Context().Done():
+						}
 					}
 				})
 				r.hung.Store(c.hung)
