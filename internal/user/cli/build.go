@@ -65,7 +65,7 @@ func detectApp(ctx context.Context, api *client.Client, name, folder string, p p
 	if p.commands.Web == "" && found.Web != "" {
 		fmt.Fprintf(os.Stderr, "There is no Procfile, so it starts with: %s\n", found.Web)
 	}
-	for _, notice := range found.Notices {
+	for _, notice := range slices.Concat(found.Notices, passedOver(folder, p, found)) {
 		fmt.Fprintln(os.Stderr, notice)
 	}
 	return found, current, err
