@@ -513,6 +513,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
 | [pause-drops-scheduled-call](bugs/fixed/pause-drops-scheduled-call.md) | B | A pause of over a minute, or over 5 minutes without a quorum, silently dropped a daily scheduled call. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
+| [pipe-hangs-deploy](bugs/fixed/pipe-hangs-deploy.md) | B | `deploy` hung, deaf to signals, in a folder with a named pipe. | fixed |
 | [pnpm-replays-install-scripts](bugs/fixed/pnpm-replays-install-scripts.md) | B | A pnpm redeploy replayed the old output of its dependencies' install scripts. | fixed |
 | [point-lacks-timers-async-commits](bugs/fixed/point-lacks-timers-async-commits.md) | B | The point of a sleep lacked what an app's own timer had just committed with `synchronous_commit=off`. | fixed |
 | [points-lack-workers-async-commits](bugs/fixed/points-lack-workers-async-commits.md) | B | Points lacked a worker's last commits with `synchronous_commit=off`. | fixed |
@@ -706,6 +707,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
 | [far-release-times-wrap](bugs/fixed/far-release-times-wrap.md) | C | A release's file that was dated after 2262 got a time in the past. | fixed |
+| [files-passed-over-in-silence](bugs/fixed/files-passed-over-in-silence.md) | C | `deploy` passed over `.env.local` and `Procfile.txt` without naming them. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
