@@ -137,14 +137,19 @@ func (v *deployVerb) sendFolder(ctx context.Context, api *client.Client, p proje
 
 // addSecret makes a key that a framework needs once, as the app keeps its variables.
 func addSecret(found detect.App, current app.Release, change *client.Change) {
+	if found.Secret == "" {
+		return
+	}
+	if change.FileEnv = maps.Clone(change.FileEnv); change.FileEnv[found.Secret] == "" {
+		delete(change.FileEnv, found.Secret) // a blank would replace the key that was made
+	}
 	isSet := func(name string) bool {
 		return cmp.Or(current.Env[name], change.SetEnv[name], change.FileEnv[name]) != ""
 	}
-	if found.Secret == "" || isSet(found.Secret) || slices.ContainsFunc(found.SecretUnless, isSet) {
+	if isSet(found.Secret) || slices.ContainsFunc(found.SecretUnless, isSet) {
 		return
 	}
 	fmt.Fprintf(os.Stderr, "Setting %s to a random value.\n", found.Secret)
-	change.FileEnv = maps.Clone(change.FileEnv)
 	change.FileEnv[found.Secret] = strings.ToLower(rand.Text() + rand.Text() + rand.Text())
 }
 
