@@ -126,7 +126,7 @@ func (f Files) notFound(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer page.Close()
-	w.Header().Set("Content-Type", types[".html"])
+	w.Header().Set("Content-Type", typeOf("404.html", page))
 	w.WriteHeader(http.StatusNotFound)
 	_, _ = io.Copy(w, page) // the client may have gone
 	return nil

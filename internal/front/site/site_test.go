@@ -70,3 +70,20 @@ func TestOlderNamesOfPagesAndPicturesAreKnown(t *testing.T) {
 	}
 	require.HTTPRedirect(t, files.ServeHTTP, "GET", "/old", nil)
 }
+
+func TestPagesWithASpecialNameGetTheirOwnType(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(dir+"/.well-known", 0o755))
+	for name, text := range map[string]string{"404.html": `<meta charset="windows-1252">`, ".well-known/apple-app-site-association": "{}"} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644))
+	}
+	files := stored(t, dir)
+	ask := func(path string) string {
+		w := httptest.NewRecorder()
+		files.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		return fmt.Sprint(w.Header().Get("Content-Type"), " ", w.Body)
+	}
+	require.Equal(t,
+		[]string{`text/html <meta charset="windows-1252">`, "application/json {}"},
+		[]string{ask("/missing"), ask("/.well-known/apple-app-site-association")})
+}

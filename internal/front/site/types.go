@@ -37,6 +37,9 @@ var ownEncodings = map[string]*regexp.Regexp{
 }
 
 func typeOf(name string, content io.ReaderAt) string {
+	if path.Base(name) == "apple-app-site-association" { // Apple allows it no extension
+		return types[".json"]
+	}
 	known, ok := types[strings.ToLower(path.Ext(name))]
 	if !ok {
 		return http.DetectContentType(headOf(content))
