@@ -39,7 +39,9 @@ func TestOnlyItsURLLeadsIntoATunnel(t *testing.T) {
 	defer cache.Close()
 	require.NoError(t, cache.Ping(c.Context()).Err())
 
-	db, err := pgx.Connect(c.Context(), openTunnel(t, c, name, "db"))
+	database := openTunnel(t, c, name, "db")
+	require.Regexp(t, "^postgresql://", database, "SQLAlchemy knows no other scheme")
+	db, err := pgx.Connect(c.Context(), database)
 	require.NoError(t, err)
 	defer db.Close(context.Background())
 	query := db.PgConn().Exec(c.Context(), "SELECT pg_sleep(1000)")

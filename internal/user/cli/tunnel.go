@@ -44,7 +44,7 @@ func (v *tunnelVerb) Run(ctx context.Context, api *client.Client) error {
 	defer listener.Close()
 	password := cmp.Or(os.Getenv("TIDEWELL_TUNNEL_PASSWORD"), rand.Text()) // a flag would show in the list of processes
 	if v.Part == app.DB {
-		fmt.Printf("postgres://%s@%s/%s\n", url.UserPassword(client.DatabaseName, password), listener.Addr(), client.DatabaseName)
+		fmt.Printf("postgresql://%s@%s/%s\n", url.UserPassword(client.DatabaseName, password), listener.Addr(), client.DatabaseName)
 	} else {
 		fmt.Printf("redis://%s@%s\n", url.UserPassword("default", password), listener.Addr())
 	}
