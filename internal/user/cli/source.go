@@ -84,6 +84,9 @@ func cloneAt(ctx context.Context, source, origin, ref, into string) error {
 	if _, err := git(ctx, ".", "clone", "--quiet", "--no-checkout", "--origin=origin", "--filter=blob:none", "--config", "core.autocrlf=false", "--", source, into); err != nil {
 		return err
 	}
+	if branch, isBranch := strings.CutPrefix(ref, "refs/heads/"); isBranch {
+		ref = "refs/remotes/origin/" + branch
+	}
 	checkout := []string{"checkout", "--quiet", "--force"}
 	if ref != "" {
 		checkout = append(checkout, ref, "--")
