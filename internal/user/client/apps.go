@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
@@ -151,13 +153,19 @@ func (c *Client) Domains(ctx context.Context, name string) ([]string, error) {
 
 // AddDomain makes every node serve the app at domain.
 func (c *Client) AddDomain(ctx context.Context, name, domain string) error {
-	_, err := call[struct{}](ctx, c, http.MethodPut, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
-	return err
+	return c.changeDomain(ctx, http.MethodPut, name, domain)
 }
 
 // RemoveDomain undoes AddDomain.
 func (c *Client) RemoveDomain(ctx context.Context, name, domain string) error {
-	_, err := call[struct{}](ctx, c, http.MethodDelete, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
+	return c.changeDomain(ctx, http.MethodDelete, name, domain)
+}
+
+func (c *Client) changeDomain(ctx context.Context, method, name, domain string) error {
+	if strings.Contains(domain, "/") { // it might never reach the node's own check
+		return fmt.Errorf("bad host name %q: give a DNS name alone, with no scheme or slash", domain)
+	}
+	_, err := call[struct{}](ctx, c, method, appPath(name, "/domains/"+url.PathEscape(domain)), nil)
 	return err
 }
 

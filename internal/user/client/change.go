@@ -84,7 +84,8 @@ const (
 	// MaxTextBytes bounds the rest: commands, an image's variables, cron lines and the note.
 	MaxTextBytes = 512 << 10
 
-	maxProcesses   = 1 << 22 // the most that the kernel takes
+	maxArgBytes    = 128 << 10 // the kernel starts no program with an argument this long
+	maxProcesses   = 1 << 22   // the most that the kernel takes
 	minMemoryBytes = 16 << 20
 	minDiskBytes   = 128 << 20 // an empty PostgreSQL takes about 40 MiB
 )
@@ -170,6 +171,8 @@ func checkArgv(argv []string) error {
 	for _, arg := range argv {
 		if !isText(arg) {
 			return fmt.Errorf("the argument %.60q is not UTF-8 text: have a shell make it, with printf", arg)
+		} else if len(arg) >= maxArgBytes {
+			return fmt.Errorf("the command or argument %.60q takes %d KiB and must be under %d: move it into a script", arg, len(arg)>>10, maxArgBytes>>10)
 		}
 	}
 	return nil

@@ -57,3 +57,8 @@ func TestAPathWithAFragmentIsRefused(t *testing.T) {
 	require.ErrorContains(t, Change{Schedules: &[]app.Schedule{{Cron: "@hourly", Path: path}}}.Check(), "%23")
 	require.ErrorContains(t, Change{HealthPath: &path}.Check(), "bad health path")
 }
+
+func TestACommandThatNoKernelStartsIsRefused(t *testing.T) {
+	require.NoError(t, checkArgv(Shell(strings.Repeat("a", 128<<10-1))))
+	require.ErrorContains(t, checkArgv(Shell(strings.Repeat("a", 128<<10))), "script")
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"tidewell/internal/app"
 )
@@ -42,6 +43,11 @@ func (c Change) applyEnv(base app.Release) (env map[string]string, fromFile map[
 		}
 		delete(env, name)
 		delete(fromFile, name)
+	}
+	if port := env["PORT"]; port != "" && port != base.Env["PORT"] {
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return nil, nil, fmt.Errorf("bad PORT %.40q: give a number up to 65535, or leave it out", port)
+		}
 	}
 	size := 0
 	for name, value := range env {

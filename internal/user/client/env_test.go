@@ -34,3 +34,15 @@ func TestAFileChangesOnlyWhatAFileHasSet(t *testing.T) {
 		require.Equal(t, step.want, release.Env["A"], "step %d", i)
 	}
 }
+
+func TestAPortThatWouldBeIgnoredIsRefused(t *testing.T) {
+	for port, isRefused := range map[string]bool{"65536": true, "abc": true, "-1": true, ":3000": true, "65535": false, "0": false, "": false} {
+		env := map[string]string{"PORT": port}
+		_, err := Change{SetEnv: env}.Apply(app.Release{Bundle: "files"})
+		require.Equal(t, isRefused, err != nil, port)
+		for _, change := range []Change{{}, {SetEnv: env}, {UnsetEnv: []string{"PORT"}}} {
+			_, err := change.Apply(app.Release{Bundle: "files", Env: env})
+			require.NoError(t, err, "an app that has one can still be changed")
+		}
+	}
+}

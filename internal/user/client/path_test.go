@@ -37,3 +37,13 @@ func TestARedirectIsNotFollowed(t *testing.T) {
 	defer server.Close()
 	require.ErrorContains(t, New(server.URL, "token").RemoveDomain(t.Context(), "shop", "a.example"), "307")
 }
+
+func TestAURLInPlaceOfADomainIsExplained(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	api := New(server.URL, "token")
+	for _, typed := range []string{"https://a.example", "a.example/"} {
+		require.ErrorContains(t, api.AddDomain(t.Context(), "shop", typed), "DNS name alone")
+		require.ErrorContains(t, api.RemoveDomain(t.Context(), "shop", typed), "DNS name alone")
+	}
+}
