@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/known"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/store/statefile"
 )
@@ -116,4 +117,15 @@ func TestADeepScratchFolderBarsNoStart(t *testing.T) {
 	_, err = bundle.Open(dir, nil)
 	require.NoError(t, errors.Join(err, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)))
 	require.NoDirExists(t, scratch)
+}
+
+func TestTheDeepestFolderMayHoldAFile(t *testing.T) {
+	putWithin := func(folders int) error {
+		_, err := open(t, nil).Put(archiveOf(t, file(strings.Repeat("a/", folders)+"file")), "")
+		return err
+	}
+	require.NoError(t, putWithin(127))
+	require.ErrorIs(t, putWithin(129), bundle.ErrInvalid)
+	err := putWithin(128)
+	known.Bug(t, "deepest-folder-holds-nothing", func(t known.T) { require.NoError(t, err) })
 }
