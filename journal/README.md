@@ -218,6 +218,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
+| [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
@@ -447,6 +448,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [added-domain-leads-elsewhere](bugs/fixed/added-domain-leads-elsewhere.md) | B | After `domains add`, visitors got 404 or the former app. | fixed |
 | [archive-called-current](bugs/fixed/archive-called-current.md) | B | The archive called apps current that a restore gave back wrong, or not at all | fixed |
 | [asked-runtime-not-run](bugs/fixed/asked-runtime-not-run.md) | B | A version in a form that the client did not know was neither run nor refused. | fixed |
+| [blank-wipes-secret](bugs/fixed/blank-wipes-secret.md) | B | A blank `SECRET_KEY_BASE=` in `.env` failed a Rails app's second deploy. | fixed |
 | [broken-release-replaces-stopped-app](bugs/fixed/broken-release-replaces-stopped-app.md) | B | A release with a broken front page replaced a working one that was stopped. | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
 | [cancelled-deploy-mixes-files](bugs/fixed/cancelled-deploy-mixes-files.md) | B | A cancelled deploy left a mix of two releases' files. | fixed |
@@ -664,6 +666,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
+| [bad-port-is-ignored](bugs/fixed/bad-port-is-ignored.md) | C | `PORT=70000` or `PORT=abc` was accepted and ignored. | fixed |
 | [blocked-job-frozen](bugs/fixed/blocked-job-frozen.md) | C | A BullMQ job that blocked its worker for over two minutes was frozen, with no wake. | fixed |
 | [broken-off-handshakes](bugs/fixed/broken-off-handshakes.md) | C | Quick refusals could each cost a handshake that was broken off. | fixed |
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
@@ -713,6 +716,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
+| [full-branch-name](bugs/fixed/full-branch-name.md) | C | `--ref refs/heads/BRANCH` found only a URL's default branch. | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [full-data-does-not-restore](bugs/fixed/full-data-does-not-restore.md) | C | The backup of a full `/data` could not be restored under the same limit. | fixed |
 | [full-disk-ends-redis](bugs/fixed/full-disk-ends-redis.md) | C | A durable Redis exits at each write while there is no room for its file. | closed |
@@ -737,6 +741,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
+| [long-command-fails-late](bugs/fixed/long-command-fails-late.md) | C | A command of 128 KiB or more was accepted, and could not start. | fixed |
 | [long-log-line-loses-a-letter](bugs/fixed/long-log-line-loses-a-letter.md) | C | A log line of over 16 KiB lost a character where it was split. | fixed |
 | [long-replay-never-boots](bugs/fixed/long-replay-never-boots.md) | C | A durable Redis repeated all its work at a boot, and past five minutes never came up. | fixed |
 | [lookalike-keys-wake](bugs/fixed/lookalike-keys-wake.md) | C | An app's own keys passed for a Sidekiq namespace. | fixed |
@@ -803,6 +808,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-poller-job-left](bugs/fixed/slow-poller-job-left.md) | C | An app fell asleep over a due job if its Sidekiq polled less than once a minute. | fixed |
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
+| [special-pages-get-wrong-type](bugs/fixed/special-pages-get-wrong-type.md) | C | A site's `404.html` was always called UTF-8, and `apple-app-site-association` plain text. | fixed |
 | [spent-wishes-hide-a-wake](bugs/fixed/spent-wishes-hide-a-wake.md) | C | A thousand spent files in `/tmp/tidewell` silently hid a wake or a hold. | fixed |
 | [status-hides-destruction](bugs/fixed/status-hides-destruction.md) | C | `status` showed nothing amiss for an app whose destruction was recorded and not finished. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
@@ -822,6 +828,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [trap-caught-another-stack](bugs/fixed/trap-caught-another-stack.md) | C | The double activation test held a stack at the wrong step | closed |
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
 | [trial-slow-with-many-views](bugs/fixed/trial-slow-with-many-views.md) | C | A backup took many times as long with many views, or with two materialized views that read each other | fixed |
+| [tunnel-url-scheme](bugs/fixed/tunnel-url-scheme.md) | C | SQLAlchemy refused the URL that `tunnel` prints. | fixed |
 | [unaware-home-strands-workers](bugs/fixed/unaware-home-strands-workers.md) | C | A home that came back at once with a damaged log left the app's workers down until a visitor came. | fixed |
 | [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
@@ -829,6 +836,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unused-extension-bars-import](bugs/fixed/unused-extension-bars-import.md) | C | The empty table of a skipped extension failed an import. | fixed |
 | [unwritable-node-stays-up](bugs/fixed/unwritable-node-stays-up.md) | C | A node whose disk refused writes stayed up, so its stacks stayed on two copies. | fixed |
 | [unwritable-nodes-stop-wrongly](bugs/fixed/unwritable-nodes-stop-wrongly.md) | C | An idle node with a read-only disk stayed up, and three such nodes of four all stopped. | fixed |
+| [url-as-domain](bugs/fixed/url-as-domain.md) | C | `domains add APP https://...` blamed a variable that is not set. | fixed |
 | [url-breaks-asyncpg](bugs/fixed/url-breaks-asyncpg.md) | C | SQLAlchemy with asyncpg could not use `DATABASE_URL` until the app removed `?sslmode=disable`. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
