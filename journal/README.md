@@ -236,6 +236,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
+| [shell-replaces-variables](bugs/open/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | open |
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | partly fixed |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
@@ -247,6 +248,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-sleeps-late](bugs/open/starved-node-sleeps-late.md) | C | On a node that is starved of processor time, an order to sleep can fail, and an idle app sleeps late. | open |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
+| [tunnel-speaks-no-tls](bugs/open/tunnel-speaks-no-tls.md) | C | A tunnel's local port refuses a client with `sslmode=require`. | open |
 | [upload-pins-hung-home](bugs/open/upload-pins-hung-home.md) | C | If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 25 s or more. | open |
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in short, steep waves can leave an app working only for clients who have left. | partly fixed |
