@@ -2,6 +2,7 @@ package stack
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tidewell/internal/host"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/wait"
 )
 
@@ -44,10 +46,12 @@ func (m *Manager) lacksImages(id app.ID, state ledger.State) bool {
 }
 
 // askSoleHolder waits for an owner that is only slow, or a little later to start than this node.
+// On a busy machine, one that starts can take itself for stuck.
 func (m *Manager) askSoleHolder(ctx context.Context, ask Ask, state ledger.State) (reply, error) {
 	for {
 		got, err := m.relayTo(ctx, state.Owner, relay{Ask: ask, Epoch: state.Epoch}, home.PatienceSoleHolder)
-		if refusalOf(err) != home.Silent || time.Since(m.startedAt) >= home.StartSkew {
+		notReady := refusalOf(err) == home.Silent || refusalOf(err) == home.Declined && errors.Is(err, life.ErrStuck)
+		if !notReady || time.Since(m.startedAt) >= home.StartSkew {
 			return got, err
 		} else if !wait.For(ctx, home.PatienceWithImage) {
 			return reply{}, ctx.Err()

@@ -18,7 +18,7 @@ func TestHomeKeepsAStackWhoseLoadSwampsTheOtherDisksToo(t *testing.T) {
 	for _, swamped := range [][]peer.ID{{2}, {3}, {2, 3}} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
 			defer l.swampNowAndThen(swamped...)()
-			if stayed := l.importsOnASlowHome(9 * time.Second); stayed != (len(swamped) == 2) {
+			if stayed := l.importsOnASlowHome(9*time.Second, 9*time.Second); stayed != (len(swamped) == 2) {
 				l.Failf("with %v swamped, stayed is %t", swamped, stayed)
 			}
 		})
@@ -29,9 +29,18 @@ func TestAnImportLeavesAHungDiskBesideBusyOnes(t *testing.T) {
 	var stayed bool
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		defer l.swampNowAndThen(2, 3)()
-		stayed = l.importsOnASlowHome(time.Minute)
+		stayed = l.importsOnASlowHome(time.Minute, 9*time.Second)
 	})
 	known.Bug(t, "upload-pins-hung-home", func(t known.T) { assert.False(t, stayed) })
+}
+
+func TestBusyDisksExcuseAHungOneOnlySoLong(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		defer l.swampNowAndThen(2, 3)()
+		if l.importsOnASlowHome(time.Minute, 18*time.Second) {
+			l.Failf("the stack stayed")
+		}
+	})
 }
 
 func (l *lifeCycleRun) swampNowAndThen(nodes ...peer.ID) (stop func()) {
@@ -50,8 +59,8 @@ func (l *lifeCycleRun) swampNowAndThen(nodes ...peer.ID) (stop func()) {
 	}
 }
 
-// importsOnASlowHome has node 1 take that long over each sync of 2 MiB, and reports whether the stack stayed.
-func (l *lifeCycleRun) importsOnASlowHome(syncTime time.Duration) bool {
+// importsOnASlowHome has node 1 take that long over each sync of 2 MiB, and reports whether the stack stayed for the span.
+func (l *lifeCycleRun) importsOnASlowHome(syncTime, span time.Duration) bool {
 	home := l.Node(1).Process()
 	pass, err := managerOf(home).Admit(home.Ctx, stack.Ask{ID: stackID, Wake: app.DB})
 	if err != nil {
@@ -69,10 +78,11 @@ func (l *lifeCycleRun) importsOnASlowHome(syncTime time.Duration) bool {
 	}
 	db, _ := pass.Dial(home.Ctx)
 	l.Node(1).SlowSyncs(syncTime)
-	for range 36 {
+	const gap = 250 * time.Millisecond
+	for range span / gap {
 		db.(*part).mount.log.Append(batch)
 		batch = rowBatch(0, 1)
-		l.Sleep(250 * time.Millisecond)
+		l.Sleep(gap)
 	}
 	return pass.Context().Err() == nil
 }

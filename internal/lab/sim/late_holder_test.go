@@ -22,13 +22,7 @@ func TestReplicasThatHaveJustStartedWaitForTheOnlyHolder(t *testing.T) {
 		for _, late := range []time.Duration{time.Second, 4 * time.Second, time.Minute} {
 			t.Run(fmt.Sprintf("%v late via %d", late, via), func(t *testing.T) {
 				asleepOnNode1(t, func(l *lifeCycleRun) {
-					for node := range peer.ID(3) {
-						sim.Kill(l.Node(node + 1))
-					}
-					for _, node := range []peer.ID{2, 3} {
-						clear(l.images.held[node])
-						l.Node(node).Start()
-					}
+					l.restartAllButTheOnlyHolder()
 					defer time.AfterFunc(late, l.Node(1).Start).Stop()
 					if late < time.Minute {
 						l.wakeInTime(via, 1, "image")
@@ -38,6 +32,37 @@ func TestReplicasThatHaveJustStartedWaitForTheOnlyHolder(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestTheOnlyHolderIsAskedAgainIfItIsStuckAsItStarts(t *testing.T) {
+	for _, via := range []peer.ID{2, 3} {
+		for _, ready := range []time.Duration{4500 * time.Millisecond, time.Minute} {
+			t.Run(fmt.Sprintf("ready after %v via %d", ready, via), func(t *testing.T) {
+				asleepOnNode1(t, func(l *lifeCycleRun) {
+					l.restartAllButTheOnlyHolder()
+					l.images.stuck.Store(1)
+					defer l.images.stuck.Store(0)
+					defer time.AfterFunc(2*time.Second, l.Node(1).Start).Stop()
+					defer time.AfterFunc(ready, func() { l.images.stuck.Store(0) }).Stop()
+					if ready < time.Minute {
+						l.wakeInTime(via, 1, "image")
+					} else {
+						l.wakeInTime(via, 0, "cold")
+					}
+				})
+			})
+		}
+	}
+}
+
+func (l *lifeCycleRun) restartAllButTheOnlyHolder() {
+	for node := range peer.ID(3) {
+		sim.Kill(l.Node(node + 1))
+	}
+	for _, node := range []peer.ID{2, 3} {
+		clear(l.images.held[node])
+		l.Node(node).Start()
 	}
 }
 

@@ -45,6 +45,7 @@ type images struct {
 	failsToSave func(app.ID) bool                                     // may be nil
 	stopTime    time.Duration                                         // of a version that was replaced
 	badSaves    atomic.Int64                                          // so many fail
+	stuck       atomic.Uint64                                         // the node whose folder cannot be read for now
 	hasGuest    atomic.Bool                                           // until it is ended
 	dbBlocked   atomic.Bool                                           // a thread of the database hangs in the kernel
 	blocked     atomic.Bool                                           // a thread of the app hangs in the kernel
@@ -71,6 +72,8 @@ func (r *runner) Start(spec host.Spec) (stack.Instance, error) {
 }
 
 func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
+	for peer.ID(r.images.stuck.Load()) == r.ID && wait.For(r.Ctx, 10*time.Millisecond) {
+	}
 	r.images.mu.Lock()
 	defer r.images.mu.Unlock()
 	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !p.Image.IsZero() && !r.images.held[r.ID][p.Image] })

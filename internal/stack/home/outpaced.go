@@ -38,6 +38,8 @@ const (
 	crowd, standstill = 16, time.Second
 	// A step of a bulk load takes seconds on a disk that works. bulkStandstill still leaves time for a boot.
 	bulkStandstill = 7 * time.Second
+	// Among swamped disks that are alike, a step has taken the home 9 s. One that is further behind than this hangs.
+	swampedStandstill = 10 * time.Second
 	// slowCommit is a lag that no quick disk keeps up, although one is often the last of three.
 	slowCommit = 15 * time.Millisecond
 	// A node that waits this long for a processor lags whatever its disk does, by up to so many such waits.
@@ -90,7 +92,8 @@ func (s Signs) ToBeat() time.Duration {
 		patience /= 4
 	}
 	// A home writes more than its followers, so under a bulk load it is the last of disks that are alike.
-	if s.Bulk && (s.Rival >= pace.SlowDisk || !crowded && s.Lag < bulkStandstill) {
+	alike := s.Rival >= pace.SlowDisk && s.Lag-s.Rival < swampedStandstill
+	if s.Bulk && (alike || !crowded && s.Lag < bulkStandstill) {
 		s.Lag = 0
 		if s.Rival >= s.SlowerThan() {
 			return 0

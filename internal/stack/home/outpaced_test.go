@@ -26,6 +26,8 @@ func TestAStackMovesOnlyWhenStayingCostsMore(t *testing.T) {
 		"a crowd stays on a good disk":            {Signs{Stake: Serving, Delay: 50 * ms, Lag: 8 * ms, Waited: time.Hour, Waiting: 1000}, 0},
 		"a crowd leaves a log that lags":          {Signs{Stake: Serving, Lag: 45 * ms, Waited: 4000 * ms, Waiting: 16}, anyDelay},
 		"an import stays among swamped disks":     {Signs{Stake: Serving, Lag: 9000 * ms, Bulk: true, Rival: 1650 * ms, Waited: time.Hour, Waiting: 16}, 0},
+		"and longer among slower ones":            {Signs{Stake: Serving, Lag: 18000 * ms, Bulk: true, Rival: 9000 * ms, Waited: time.Hour, Waiting: 16}, 0},
+		"but not on one that hangs beside them":   {Signs{Stake: Serving, Lag: 12500 * ms, Bulk: true, Rival: 2400 * ms, Waited: time.Hour, Waiting: 1}, anyDelay},
 		"a lone one stays while it advances":      {Signs{Stake: Serving, Lag: 6000 * ms, Bulk: true, Waited: time.Hour, Waiting: 1}, 0},
 		"and leaves a disk that hangs":            {Signs{Stake: Serving, Lag: 7000 * ms, Bulk: true, Waited: 4000 * ms, Waiting: 1}, anyDelay},
 		"a crowd does not wait behind it":         {Signs{Stake: Serving, Lag: 500 * ms, Bulk: true, Waited: 4000 * ms, Waiting: 16}, anyDelay},

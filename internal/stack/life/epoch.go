@@ -41,6 +41,7 @@ type epoch struct {
 
 	endedIn     Phase
 	sealed      bool
+	outdated    bool // its claim rested on an old state
 	tearingDown bool
 }
 
@@ -64,7 +65,7 @@ func (l *Life) claimed(err error) {
 		l.moveTo(Serving)
 		return
 	}
-	if !errors.Is(err, ledger.ErrOutdated) {
+	if l.epoch.outdated = errors.Is(err, ledger.ErrOutdated); !l.epoch.outdated {
 		l.epoch.refusal = err
 	}
 	l.end(End{Cause: err})
@@ -96,7 +97,9 @@ func (l *Life) ending() {
 		l.epoch.tearingDown = true
 		l.emit(TearDown{Task: l.nextTask(), Sealed: l.epoch.sealed})
 	}
-	if !l.epoch.sealed {
+	if l.epoch.outdated { // it has spent no images, and they may be here alone
+		l.refuseAfter(ClaimPatience, ErrStuck)
+	} else if !l.epoch.sealed {
 		l.refuseAfter(TearDownPatience, ErrStuck)
 	}
 }

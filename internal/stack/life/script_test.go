@@ -154,6 +154,13 @@ func TestOnlyAnOutdatedClaimIsTriedAgain(t *testing.T) {
 	s.finish(errDisk, "End, 2 is refused, TearDown")
 }
 
+func TestAnOutdatedClaimIsGivenTimeToEnd(t *testing.T) {
+	s := &script{TB: t, at: start}
+	s.on(Arrived{Visit: 1, MayClaim: true}, "Claim")
+	s.finish(ledger.ErrOutdated, "End, 1 awaits sleep, TearDown")
+	s.after(ClaimPatience, "1 is refused")
+}
+
 func TestNobodyWaitsForAClaimThatHangs(t *testing.T) {
 	s := &script{TB: t, at: start}
 	s.on(Arrived{Visit: 1, MayClaim: true}, "Claim")

@@ -15,6 +15,9 @@ A home that is later still counts as dead: nothing tells the two apart, and a de
 
 **Still open.** A tester, a model, started the home 1 to 3.5 s late on busy cores, with three apps that use PostgreSQL and Redis. 3 of 24 wakes booted, though the home was up. No committed write was lost.
 In the one that was traced, the home had claimed on an old state, revision 84 of 181, and a second later declined every ask as stuck. By its timing that is `TearDownPatience`, in the end of the failed claim.
-`askSoleHolder` asks again only after silence, so that one refusal let another replica boot the stack. No fix has been tried.
+`askSoleHolder` asked again only after silence, so that one refusal let another replica boot the stack.
 
-**Tests.** `TestReplicasThatHaveJustStartedWaitForTheOnlyHolder`. `cluster/late_home.py` in `test/known` is expected to fail, now and then. It is a shorter form of the tester's, and did not show the bug in its one run so far.
+Within the same 5 s it now also asks again after a refusal as stuck. And a claim on an old state has spent no images, so its end is waited for 3.2 s, not 1 s. If the disk really hangs just then, the boot can begin as late as 8.2 s after the start.
+Both are shown only in simulation. The other two boots were not traced, and a home that declines without having been silent first is still asked only once.
+
+**Tests.** `TestReplicasThatHaveJustStartedWaitForTheOnlyHolder`, `TestTheOnlyHolderIsAskedAgainIfItIsStuckAsItStarts` and `TestAnOutdatedClaimIsGivenTimeToEnd`. `cluster/late_home.py` in `test/known` is expected to fail, now and then. It is a shorter form of the tester's, and did not show the bug in its one run so far.

@@ -1,6 +1,6 @@
-# If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 25 s or more.
+# If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 15 s or more.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** a tester, a model, at `846fa8e1`.
 
@@ -9,6 +9,11 @@ Beside a neighbour that wrote without a gap it took 50 s in both, in one run eac
 
 **Cause.** [The fix for equally slow disks](../fixed/equal-disks-move-stack.md) takes a bulk write's lag for no proof while both other disks have lately been slow.
 
-**Why that fix stays.** Its bug cut imports and emptied caches with no disk at fault. This one takes a hung disk, and costs only time. No cure has been tried.
+**Why that fix stays.** Its bug cut imports and emptied caches with no disk at fault. This one takes a hung disk, and costs only time.
 
-**Test.** `TestAnImportLeavesAHungDiskBesideBusyOnes` in `internal/lab/sim`, expected to fail.
+**Fix.** The others' slowness excuses a step only until that has taken 10 s more than their worst recent delay. On real nodes the app served again after 14.9 and 15.5 s, against 22.3 s in one run before.
+Imports on equal disks of 5 MB a second stayed in 3 runs of 3. In the two that were traced, a step outlasted that delay by 2.3 s at most.
+
+**Still open.** A takeover is promised within 10 s. But equal disks have taken 9 s over a step, and for so long a hung one looks the same. The neighbour without a gap was not tried again.
+
+**Tests.** `TestBusyDisksExcuseAHungOneOnlySoLong` in `internal/lab/sim`. `TestAnImportLeavesAHungDiskBesideBusyOnes` allows 9 s, and is expected to fail.
