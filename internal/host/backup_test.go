@@ -68,16 +68,20 @@ func TestStalledInputEndsARestore(t *testing.T) {
 func TestBackupAndRestoreBesideAFullPool(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	fillPool := func() {
-		for range 97 {
+	// As in an older cluster, the server's own limit is the one that the app meets.
+	require.NoError(t, s.Ensure(s.context(), app.DB))
+	require.NoError(t, os.WriteFile(s.volume[app.DB]+"/pg/postgresql.auto.conf", []byte("max_connections = 99\n"), 0o600))
+	s.restart()
+	fillPool := func(size int) {
+		for range size {
 			s.database()
 		}
 	}
-	fillPool()
+	fillPool(96)
 	var dump, notes bytes.Buffer
 	_, err := s.DumpDatabase(s.context(), &dump, &notes)
 	require.NoError(t, err)
-	fillPool()
+	fillPool(97)
 	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
 	require.Equal(t, 1, strings.Count(notes.String(), "restarts once"), notes.String())
 	require.NotContains(t, notes.String(), "lets nobody in")

@@ -27,7 +27,7 @@ const (
 // A freeze that follows at once flushes those that came in between.
 func (in *Instance) FlushCommits(ctx context.Context) {
 	if p := in.running()[app.DB]; p != nil {
-		wait.For(ctx, flushCommits(ctx, pointPatience, p.dialUnlessFrozen))
+		flushCommits(ctx, pointPatience, p.dialUnlessFrozen)
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.traffic.lastServed = time.Now()
@@ -44,17 +44,17 @@ func (in *Instance) mayHaveUnflushed(db *process) bool {
 	return used || !db.net.box.WasSilent(db.Port, recentWithin)
 }
 
-// flushCommits returns how much longer the database must run to do that itself, if it could not be told to.
-func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) time.Duration {
+// flushCommits waits out a database that lets nobody in. A frozen app must stay so meanwhile, or it would commit anew.
+func flushCommits(ctx context.Context, patience time.Duration, dial func(context.Context) (net.Conn, error)) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
 	for _, role := range []string{service.PostgresUser, service.BackupRole} {
 		if err := flushAs(ctx, role, dial); err == nil || errors.Is(err, ErrBusy) { // a freeze has seen to it
-			return 0
+			return
 		}
 	}
-	return max(selfFlushWithin-time.Since(began), 0)
+	wait.For(ctx, selfFlushWithin-time.Since(began))
 }
 
 func flushAs(ctx context.Context, role string, dial func(context.Context) (net.Conn, error)) error {

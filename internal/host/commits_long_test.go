@@ -3,14 +3,18 @@
 package host
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+	"tidewell/internal/known"
 )
 
 func TestASleepWritesWhatAnAppsOwnTimerHasCommitted(t *testing.T) {
@@ -34,14 +38,54 @@ func TestASleepWritesWhatAnAppsOwnTimerHasCommitted(t *testing.T) {
 	require.Equal(t, "1", s.mustRun(`psql "$DATABASE_URL" -Atc 'SELECT count(*) FROM t'`))
 }
 
-func TestADatabaseThatRefusesAFlushDoesNotRunOnAgainstAFrozenApp(t *testing.T) {
+func TestASleepWritesTheCommitsOfADatabaseThatLetsNobodyIn(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	s.eval(`setInterval(() => require("fs").appendFileSync("/data/alive", "."), 1)`)
-	s.mustRun(`psql "$DATABASE_URL" -c '\connect template1' -c 'ALTER DATABASE app ALLOW_CONNECTIONS false'`)
-	began := time.Now()
+	const job = `{ echo 'ALTER DATABASE app CONNECTION LIMIT 1; SET synchronous_commit = off;'
+		while echo 'INSERT INTO t DEFAULT VALUES RETURNING n;'; do sleep 0.005; done; } | psql "$DATABASE_URL" -qAt >/data/confirmed`
+	s.mustRun(`psql "$DATABASE_URL" -c 'CREATE TABLE t (n serial)'`)
+	s.eval(fmt.Sprintf(`require("child_process").spawn("sh", ["-c", %q], {stdio: "ignore"}).pid`, job))
+	confirmed := func() int {
+		rows, _ := os.ReadFile(s.volume[app.Web] + "/confirmed")
+		return bytes.Count(rows, []byte("\n"))
+	}
+	eventually(t, "commits are confirmed", func() bool { return confirmed() > 10 })
+
 	require.NoError(t, s.Freeze(s.context()))
-	alive, err := os.Stat(s.volume[app.Web] + "/alive")
+	want := strconv.Itoa(confirmed())
+	s.restart()
+	require.Equal(t, want, s.mustRun(`psql "$DATABASE_URL&dbname=template1" -qAt -c 'ALTER DATABASE app CONNECTION LIMIT -1' \
+		-c '\connect app' -c 'SELECT count(*) FROM t WHERE n <= `+want+`'`))
+}
+
+func TestAFlushAndABackupGetIntoANewDatabaseBesideAFullPool(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for range 97 {
+		s.database()
+	}
+	dial := s.running()[app.DB].dialUnlessFrozen
+	require.Error(t, flushAs(s.context(), service.PostgresUser, dial))
+	require.NoError(t, flushAs(s.context(), service.BackupRole, dial))
+	var dump, notes bytes.Buffer
+	_, err := s.DumpDatabase(s.context(), &dump, &notes)
 	require.NoError(t, err)
-	require.Greater(t, alive.ModTime().Sub(began), selfFlushWithin/4, "the app runs while its database is waited for")
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
+	require.NotRegexp(t, "restarts once|lets nobody in", notes.String())
+}
+
+func TestAFreezeEndsNoTransactionOfADatabaseThatLetsNobodyIn(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	const job = `{ echo "ALTER DATABASE app CONNECTION LIMIT 1; SET idle_in_transaction_session_timeout = 500; BEGIN;"
+		while echo 'SELECT 1;'; do sleep 0.01; done; } | psql "$DATABASE_URL" -qAt >/data/answers`
+	s.eval(fmt.Sprintf(`require("child_process").spawn("sh", ["-c", %q], {stdio: "ignore"}).pid`, job))
+	eventually(t, "the transaction is open", func() bool {
+		answers, _ := os.ReadFile(s.volume[app.Web] + "/answers")
+		return len(answers) > 0
+	})
+	require.NoError(t, s.Freeze(s.context()))
+	known.Race(t, "database-runs-against-frozen-app", func(t known.T) {
+		require.NotContains(t, s.logText(), "idle-in-transaction timeout")
+	})
 }

@@ -72,7 +72,6 @@ type process struct {
 	unguide       func() // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
-	selfFlush   time.Duration          // from flushCommits at the last freeze; guarded likewise
 	chores      sync.Map               // has the open connections from dialUnlessFrozen
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time

@@ -34,11 +34,7 @@ func (in *Instance) Freeze(ctx context.Context) error {
 	defer in.sleepMu.Unlock()
 	in.sweepSessions()
 	in.liftIdleTimeout(ctx)
-	err := in.freeze(ctx)
-	if db := in.running()[app.DB]; err == nil && db != nil && db.selfFlush > 0 {
-		return in.runFor(ctx, db.selfFlush) // alone, it would pile up answers and time transactions out
-	}
-	return err
+	return in.freeze(ctx)
 }
 
 // Thaw lets a frozen instance run on. Call it after Save has returned, and never once
@@ -93,8 +89,8 @@ func (in *Instance) freezeParts(ctx context.Context) map[app.Part]error {
 		return proc.freeze(ctx)
 	})
 	if db != nil && len(failures) == 0 {
-		if db.selfFlush = 0; in.mayHaveUnflushed(db) {
-			db.selfFlush = flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
+		if in.mayHaveUnflushed(db) {
+			flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return db.net.box.Probe(ctx, db.Port) })
 		}
 		failures[app.DB] = db.freeze(ctx)
 	}

@@ -120,7 +120,7 @@ func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
 // Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
 func Checkpoint(conn net.Conn) error { return runSession(conn, PostgresUser, "CHECKPOINT") }
 
-// BackupRole has connections that the app cannot take. An old cluster lacks it.
+// BackupRole has connections that the app cannot take. An old cluster may lack them, or the role.
 const BackupRole = "backup"
 
 // FlushLog has the server sync its asynchronous commits, by a synchronous one behind them. With none it writes nothing.

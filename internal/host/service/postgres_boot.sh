@@ -35,6 +35,8 @@ single() { postgres --single -c exit_on_error=on -c log_checkpoints=off -c defau
 # A backup reads every row, also where the app has forced row security on itself.
 backup_role="DO 'BEGIN IF to_regrole(''backup'') IS NULL THEN CREATE ROLE backup LOGIN BYPASSRLS IN ROLE app, pg_read_all_data; END IF; END'"
 backup_login='host app backup 127.0.0.0/8 trust'
+# The other connections are for that role, so that a backup or a flush gets in beside a full pool.
+limit_app_role='ALTER ROLE app CONNECTION LIMIT 97'
 
 # Under an old snapshot this function fails if a schema has since been renamed, even there and back, but not after a grant:
 # only the name is a key. No role may lock those rows itself, since it could then change them.
@@ -50,9 +52,11 @@ make_cluster() {
 		--encoding=UTF8 --locale=C.UTF-8 --wal-segsize=4 >/dev/null
 	# Nobody can log in as the superuser.
 	printf '%s\n' 'host all app 127.0.0.0/8 trust' "$backup_login" >new/pg_hba.conf
+	echo "max_connections = 108" >>new/postgresql.auto.conf
 	single new -F template1 <<-SQL
 		CREATE ROLE app LOGIN IN ROLE pg_checkpoint
 		$backup_role
+		$limit_app_role
 		ALTER DATABASE postgres RENAME TO app
 		ALTER DATABASE app OWNER TO app
 		COMMENT ON DATABASE app IS NULL
@@ -123,7 +127,7 @@ if [ -e "$CLUSTER/add_backup_role" ]; then
 fi
 if [ -e "$CLUSTER/limit_app_role" ]; then
 	rm "$CLUSTER/limit_app_role"
-	echo "ALTER ROLE app CONNECTION LIMIT 97" | single "$CLUSTER" template1
+	echo "$limit_app_role" | single "$CLUSTER" template1
 fi
 # An older cluster can do without it until a boot that has no recovery to do.
 if [ ! -e "$CLUSTER/has_schema_check" ] && LC_ALL=C pg_controldata "$CLUSTER" | grep -q 'state: *shut down$'; then
