@@ -189,6 +189,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | open |
 | [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | open |
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | partly fixed |
+| [database-runs-against-frozen-app](bugs/open/database-runs-against-frozen-app.md) | B | A database that lets nobody in runs for 0.6 s against a frozen app, which can cost a sleep a session or its image. | partly fixed |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | partly fixed |
 | [go-namesakes](bugs/open/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth. | partly fixed |
@@ -334,6 +335,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
 | [persisted-file-replaced-as-it-opens](bugs/fixed/persisted-file-replaced-as-it-opens.md) | A | With `--overlap`, a deploy could replace a persisted file just as the old version opened it. | fixed |
+| [points-lack-commits-beside-a-full-pool](bugs/fixed/points-lack-commits-beside-a-full-pool.md) | A | Beside a full pool, the point of a sleep lacked rows that were confirmed asynchronously. | fixed |
 | [recover-passes-over-silent-copy](bugs/fixed/recover-passes-over-silent-copy.md) | A | `recover` could pass over a newer copy on a silent node. | fixed |
 | [recovered-shard-repeats-tenures](bugs/fixed/recovered-shard-repeats-tenures.md) | A | After a shard's recovery, a token of a name's earlier owner worked on the next owner's app. | fixed |
 | [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
@@ -460,7 +462,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [damaged-release-boots](bugs/fixed/damaged-release-boots.md) | B | An app booted on damaged files if the damage did not stop it. | fixed |
-| [database-runs-against-frozen-app](bugs/fixed/database-runs-against-frozen-app.md) | B | A database whose connections were all taken ran for 0.6 s against a frozen app, which cost it sessions and images. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
 | [destroyed-copy-revives-origin](bugs/fixed/destroyed-copy-revives-origin.md) | B | A destroyed app came back with its oldest data, if the note of its origin had been lost. | fixed |
 | [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
