@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/host/sandbox/sandboxtest"
+	"tidewell/internal/known"
 )
 
 func TestWhatIsSharedAndAwayAtAWakeShowsWhenItIsBack(t *testing.T) {
@@ -61,4 +62,17 @@ func TestWhatIsSharedThroughALinkIsFoundByThatName(t *testing.T) {
 		require.Equal(t, "found", read(dir+"/current/public/a"))
 		require.Empty(t, read(dir+"/current/token"))
 	}
+}
+
+func TestASharedLinkMayLeadThroughAnotherFolder(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.HasOwnFolders(t, optDir, "/srv") {
+		return
+	}
+	writeFiles(t, "/srv", "found", "v1/a", "bin/tool")
+	require.NoError(t, os.Symlink("/srv/bin/../v1", "/srv/current"))
+	box, cell := appCell(t, "/srv/current")
+	read := readerIn(t, box, cell)
+	require.Equal(t, "found", read("/srv/v1/a"))
+	known.Bug(t, "shared-link-with-dots", func(t known.T) { require.Equal(t, "found", read("/srv/current/a")) })
 }

@@ -17,7 +17,6 @@ var (
 	// scriptCall has the script and its arguments, and scriptsCall the names of several.
 	scriptCall  = regexp.MustCompile(`\b(?:npm|pnpm|yarn|bun|node --run|npm_execpath\}?"?)(?:\s+(?:--loglevel\s+\w+|-\S+|run|run-script))*\s+([\w:.-]+)(.*)`)
 	scriptsCall = regexp.MustCompile(`\b(?:run-[sp]|npm-run-all2?)\s(.*)`)
-	shellWord   = regexp.MustCompile(`"[^"]*"|'[^']*'|\S+`)
 )
 
 // commandsOf returns the simple commands of a line, and of the scripts that it runs.
@@ -33,9 +32,8 @@ func (p packageJSON) commandsOf(line string) []string {
 	}
 	for i := 0; i < len(commands); i++ {
 		if call := scriptsCall.FindStringSubmatch(commands[i]); call != nil {
-			for _, word := range shellWord.FindAllString(call[1], -1) {
-				name, arguments, _ := strings.Cut(strings.Trim(word, `"'`), " ")
-				follow(name, " "+arguments)
+			for name := range strings.FieldsSeq(call[1]) {
+				follow(strings.Trim(name, `"'`), "")
 			}
 		} else if call := scriptCall.FindStringSubmatch(commands[i]); call != nil {
 			follow(call[1], call[2])

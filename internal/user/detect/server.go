@@ -23,9 +23,9 @@ var (
 	serverScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["']((node:)?(http[s2]?|net)|` + strings.Join(nodeServers, "|") + `)["']|\b(Bun|Deno)\.serve\(`)
 	// listeningScript is narrower: libraries for browsers may use Node's modules as clients.
 	listeningScript = regexp.MustCompile(`\b(require\s*\(|import\s*\(|from)\s*["'](express|fastify|koa|@hapi/hapi|hono|restify|polka|socket\.io|@nestjs/core|@adonisjs/core)["']|` +
-		`\b(Bun|Deno)\.serve\(|\bcreate(Secure)?Server\(|\bWebSocketServer\s*[,}]|\bWebSocket\.Server\(`)
-	// wsImport has what a script binds the ws module to.
-	wsImport = regexp.MustCompile(`([\w$]+|\{[^{}]*\})\s*(?:=\s*require\s*\(|\bfrom)\s*["']ws["']`)
+		`\b(Bun|Deno)\.serve\(|\bcreate(Secure)?Server\(|\bWebSocketServer\s*[,}]|\b(WebSocket|new\s+(https?|net))\.Server\(`)
+	// wsImport has the name that a script gives the ws module, and those that it takes from it.
+	wsImport = regexp.MustCompile(`([\w$]+)?\s*(?:,?\s*(\{[^{}]*\}))?\s*(?:=\s*(?:await\s+|\w+\()?(?:require|import)\s*\(|\bfrom)\s*["']ws["']`)
 	// hostedFunction is how a script in a functionFolder takes a request at Vercel, Netlify and their like.
 	hostedFunction = regexp.MustCompile(`(export default|module\.exports\s*=)[\w\s]*\(\s*req(uest)?\b|\bexports?[.\s][\w\s]*\b(handler|onRequest\w*|GET|POST)\s*[=(:]`)
 	functionFolder = regexp.MustCompile(`^(api|(netlify/)?functions)/`)
@@ -42,7 +42,9 @@ func listens(code string) bool {
 	const server = `(WebSocket)?Server\b`
 	return listeningScript.MatchString(code) || matches(`\brequire\s*\(\s*["']ws["']\s*\)+\.`+server, code) ||
 		slices.ContainsFunc(wsImport.FindAllStringSubmatch(code, -1), func(bound []string) bool {
-			return matches(`[{,]\s*`+server, bound[1]) || matches(`[\s=(]`+regexp.QuoteMeta(strings.ToValidUTF8(bound[1], ""))+`\.`+server, code)
+			name := regexp.QuoteMeta(bound[1])
+			return matches(`[{,]\s*`+server, bound[2]) ||
+				name != "" && matches(`[\s=(]`+name+`(\.default)?\.`+server+`|[{,]\s*`+server+`[^{}]*\}\s*=\s*`+name+`\b`, code)
 		})
 }
 

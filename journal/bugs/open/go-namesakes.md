@@ -1,4 +1,4 @@
-# With no `Procfile`, the alphabet chooses between two Go programs of one name and depth.
+# With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`.
 
 Status: partly fixed. Rank B.
 
@@ -16,4 +16,4 @@ The first version also refused folders that build no Go, and counted excluded pr
 
 A tester, a model, then saw `benchmarks/server` served in place of `cmd/server`. A choice in a top folder for tests, mocks or benchmarks is now refused if it has a namesake elsewhere (`TestAGoProgramForTestsIsNotServedInPlaceOfItsNamesake`).
 
-**Still open.** `admin/server` still goes before `cmd/server`. Refusing every such pair was tried, and refused folders that had deployed rightly. `TestTheAlphabetPicksNoGoProgram` is expected to fail.
+**Still open.** `admin/server` still goes before `cmd/server`, and `test/server` before `cmd/api`. Refusing every such pair was tried, and refused folders that had deployed rightly. `TestTheAlphabetPicksNoGoProgram` is expected to fail.

@@ -12,4 +12,5 @@ Status: partly fixed. Rank B.
 
 **Tests.** `TestTheModeIsThatOfTheScriptsThatRun`, `TestAModesFileCountsWhateverNamesIt`, `TestAModeThatAWrapperMayPassOnIsSeen`, and `aBuildGetsItsProductionVariables`, a case of `TestBuilds`, which has the wrapper again.
 
-**Still open.** A tester, a model, showed four such commands with real Vite, as at `62b2aab3`. `npm --loglevel warn run`, `$npm_execpath` and the quoted arguments of `run-p` are now followed. A variable that the script sets itself is not. Taking every mention of a mode for a possible one was tried, and refused ordinary builds. Asking the builder was not tried. The end of `TestAModeIsSeenThroughAnyRunner` is expected to fail.
+**Still open.** A tester, a model, showed four such commands with real Vite, as at `62b2aab3`. `npm --loglevel warn run` and `$npm_execpath` are now followed. A variable that the script sets itself is not.
+Following the quoted arguments of `run-p` was undone: another tester showed that the mode of a second build then went to the first too. So each word there still passes for a script. Taking every mention of a mode for a possible one was tried, and refused ordinary builds. Asking the builder was not tried. The end of `TestAModeIsSeenThroughAnyRunner` is expected to fail.
