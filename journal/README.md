@@ -192,7 +192,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [database-runs-against-frozen-app](bugs/open/database-runs-against-frozen-app.md) | B | A database that lets nobody in runs for 0.6 s against a frozen app, which can cost a sleep a session or its image. | partly fixed |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | partly fixed |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | partly fixed |
-| [go-namesakes](bugs/open/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth. | partly fixed |
+| [go-namesakes](bugs/open/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`. | partly fixed |
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and a release that gives only 404 goes live if it has no health path. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | partly fixed |
 | [local-install-ends-builds](bugs/open/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | partly fixed |
@@ -237,6 +237,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
+| [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [shell-replaces-variables](bugs/open/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | open |
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | partly fixed |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
