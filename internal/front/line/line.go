@@ -39,7 +39,6 @@ type Line struct {
 	onsets [len(quickAnswers)]onset
 	limit  *limit // nil while there is none
 
-	backlog           backlog
 	reviewing         bool
 	arrivals, answers [2]int // since the last review, and in the one before
 	heldSince         time.Time
@@ -71,7 +70,6 @@ func (l *Line) Join(route Route) (*Ticket, error) {
 	if !l.hasRoom() && l.limit.lane.admits(t, now, l.limit.probeGap()) {
 		return t, nil
 	}
-	l.backlog.arrived(now)
 	if l.arrivals[0]++; l.limit != nil {
 		l.limit.demand.arrivals++
 	}
@@ -123,9 +121,7 @@ func (t *Ticket) Answered() {
 	t.end(func(l *Line, now time.Time) {
 		took := now.Sub(t.since)
 		l.inside.Remove(t.place)
-		if l.answers[0]++; took >= quickAnswers[0] {
-			l.backlog.answered()
-		}
+		l.answers[0]++
 		if !t.overtaken {
 			l.record.note(now, took)
 		}
@@ -178,7 +174,6 @@ func (l *Line) setLimit(now time.Time, perSecond float64) {
 	}
 	l.limit = newLimit(now, perSecond, min(l.record.calm, longestCalm))
 	l.limit.queued = l.inside.Len()
-	l.backlog.note(now, l.inside.Len(), perSecond)
 }
 
 // ShutOut says that the app took no connection for as long as the request could wait. If it answers others, that proves a queue.
@@ -194,10 +189,6 @@ func (t *Ticket) ShutOut() {
 // Abandoned says that the client has left after the request was sent. Most apps work on regardless, so it keeps its place for a while.
 func (t *Ticket) Abandoned() {
 	t.end(func(l *Line, now time.Time) {
-		if l.backlog.abandoned(t, now, l.inside.Len()); l.limit == nil && l.backlog.isTooLong(now) {
-			l.setLimit(now, l.backlog.perSecond)
-			l.limit.demand.peak = l.backlog.perSecond * limitStep
-		}
 		if l.limit != nil {
 			l.gaveUpAt = now
 			l.limit.abandoned(now, now.Sub(t.since))
@@ -296,7 +287,7 @@ func (l *Line) review() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
-	if l.limit != nil && l.limit.demand.hasFallen(now, l.limit.bestRate) && l.held.Len() > 0 && !l.isInWaves(now) {
+	if l.limit != nil && l.limit.demand.hasFallen(now, l.limit.bestRate) && l.held.Len() > 0 {
 		l.limit = nil
 		l.fill(now)
 	}
@@ -320,11 +311,6 @@ func (l *Line) review() {
 	l.planReview()
 }
 
-// isInWaves reports whether a lull means nothing, as the last wave is still inside or the next has begun.
-func (l *Line) isInWaves(now time.Time) bool {
-	return l.backlog.isTooLong(now) || float64(l.arrivals[0]) >= l.limit.bestRate*reviewEvery.Seconds()
-}
-
 // limitLingers returns how long a limit outlasts its last wait. That of a mere burst goes with its queue.
 func (l *Line) limitLingers() time.Duration {
 	if l.refusedAt.Before(l.limit.setAt) && l.hasRoom() {
@@ -333,25 +319,22 @@ func (l *Line) limitLingers() time.Duration {
 	return forgetTime
 }
 
-// endPatience refuses the held requests if the queue still grows, or is too long for its clients. If not, they go to the app before their time is up.
+// endPatience refuses the held requests if the queue still grows. If not, they go to the app before their time is up.
 func (l *Line) endPatience(now time.Time) {
 	const margin = 1.1
 	capacity := max(float64(l.answers[0]+l.answers[1]), l.limit.perSecond*2*reviewEvery.Seconds())
 	arrivals, growth := float64(l.arrivals[0]+l.arrivals[1]), float64(l.held.Len()+l.inside.Len()-l.limit.queued)
 	grows := arrivals > margin*capacity+1 && float64(2*l.arrivals[0]) > capacity
 	harms := arrivals > floodFactor*capacity || growth > capacity*float64(longestGrowth/(2*reviewEvery)) || now.Sub(l.gaveUpAt) < calmTime
-	isSwamped := l.backlog.isTooLong(now)
-	if margin*arrivals < capacity && l.refusedAt.Before(l.limit.setAt) && !isSwamped {
-		l.backlog.note(now, l.inside.Len()+l.held.Len(), l.limit.bestRate)
+	if margin*arrivals < capacity && l.refusedAt.Before(l.limit.setAt) {
 		l.limit = nil // it was a burst, and its limit would not suit what comes next, such as long polls
 		l.fill(now)
-	} else if grows && harms || isSwamped {
+	} else if grows && harms {
 		for l.refusedAt = now; l.held.Len() > l.limit.mayWait(); {
 			l.decide(now, ErrOverloaded)
 		}
 	}
 	for now.Sub(l.refusedAt) >= calmTime && l.held.Len() > 0 && now.Sub(first(&l.held).since) >= burstTime {
 		l.decide(now, nil)
-		l.backlog.note(now, l.inside.Len(), l.limit.bestRate)
 	}
 }
