@@ -161,6 +161,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
 | Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [testers-of-004b184f](runs/testers-of-004b184f.md) | Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 28 more, about half of them the fixes' own. |
+| Tests and measurements | [testers-of-5ca15c95](runs/testers-of-5ca15c95.md) | Three testers, all models, showed 12 bugs, and none lost a synchronous commit from a running cluster. Testers of the fixes showed five regressions and eight older bugs. |
 | Tests and measurements | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
 | Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own. |
 | Tests and measurements | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
@@ -202,6 +203,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
+| [twice-restored-forgets-first](bugs/open/twice-restored-forgets-first.md) | B | An app that was restored twice can lose a token or regain a removed domain, if its first cluster's archive is restored again. | open |
 | [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
 | [waits-end-late](bugs/open/waits-end-late.md) | B | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
@@ -253,7 +255,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tunnel-speaks-no-tls](bugs/open/tunnel-speaks-no-tls.md) | C | A tunnel's local port refuses a client with `sslmode=require`. | open |
 | [upload-pins-hung-home](bugs/open/upload-pins-hung-home.md) | C | If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 15 s or more. | partly fixed |
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
-| [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in short, steep waves can leave an app working only for clients who have left. | partly fixed |
+| [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
 
 ### Fixed
 

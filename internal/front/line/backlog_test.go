@@ -34,9 +34,11 @@ func TestAnAppThatIsOverloadedInWavesGoesOnAnswering(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(2) {
-				assert.Greater(t, model{1, fixed(20 * ms), c.patience, 0}.inWaves(seed, c.wave, c.lull), 1000, "seed %d", seed)
-			}
+			known.Bug(t, "waves-lose-the-limit", func(t known.T) {
+				for seed := range uint64(2) {
+					assert.Greater(t, model{1, fixed(20 * ms), c.patience, 0}.inWaves(seed, c.wave, c.lull), 1000, "seed %d", seed)
+				}
+			})
 		})
 	}
 }

@@ -8,4 +8,4 @@ Status: fixed. Rank B.
 
 **Fix.** In a program that has Next.js, any path into the `server` folder beside a `BUILD_ID` is a build's.
 
-**Test.** `aRefreshedPageLastsAsLongAsItsBuild`.
+**Test.** `aRefreshedPageLastsAsLongAsItsBuild`, a case of `TestBuilds`.

@@ -8,4 +8,4 @@ Status: fixed. Rank C.
 
 **Fix.** Commands load it too. As for a server, a script that starts Node's permission model must then unset `NODE_OPTIONS`.
 
-**Test.** `nodeTrustsOnlyItsOwnDatabase`.
+**Test.** `nodeTrustsOnlyItsOwnDatabase`, a case of `TestBuilds`.

@@ -1,6 +1,6 @@
-# An overload that comes in short, steep waves can leave an app working only for clients who have left.
+# An overload that comes in waves can leave an app working only for clients who have left.
 
-Status: partly fixed. Rank C.
+Status: open. Rank C.
 
 **Found by** a tester, a model, as a lead, and shown in the model of `internal/front/line`. The numbers are the model's unless said otherwise.
 
@@ -8,21 +8,22 @@ Status: partly fixed. Rank C.
 
 **Cause.** A lull lifted the limit, as the end of a burst or as [a demand that had fallen](limit-outlasts-overload.md). The next wave made the queue longer than clients wait, and without answers nothing shows a queue.
 
-**Fix.** The line remembers how long the work that it sent on should take. If a wave comes in that time and eight clients in a row leave, the limit returns and no burst is sent on, until an answer comes or that time is up.
+**A fix that was undone** (`cc01ced2`). The line remembers how long the work that it sent on should take. If a wave comes in that time and eight clients in a row leave, the limit returns and no burst is sent on, until an answer comes or that time is up.
 And a demand has not fallen if the next wave has begun.
 
 | Of 420 runs of five apps in 21 kinds of wave, those under 30% of what they could answer | Second minute | Sixth |
 |---|---|---|
 | Before | 95 | 116 |
 | Before, and never lifting for a fallen demand | 65 | Not run |
-| Now | 21 | 16 |
+| With it | 21 | 16 |
 
-On a real node, three such apps gave 0, 198 and 315 answers from second 32 to 56. Now they give 552, 559 and 568 (one run each).
+On a real node, three such apps gave 0, 198 and 315 answers from second 32 to 56. With it they gave 552, 559 and 568 (one run each).
 
 **What failed.** Counting every client who left gave 17 to 22, but long polls whose clients leave were then refused long after one burst, in up to 14 runs of 20.
 
-**Cost.** Beside 5 to 35 polls a second, 7 runs of 960 refused a late poll, where 4 had.
+**Why it was undone.** A tester, a model, showed that steady long polls at about the app's rate pass for a wave. After one burst a real node refused them in 10 runs of 12, against 5, and for up to 34 s.
+Demanding 1.8 times the app's rate of a wave, with or without a least count, still refused more polls, and no longer saw the first kind of wave.
 
-**Left.** Above all, waves of 2 s at six or ten times the app's rate. Each is over before it can be told from a burst, which is promised to be sent on.
+**It had also missed** waves of 2 s at six or ten times the app's rate. Each is over before it can be told from a burst, which is promised to be sent on.
 
-**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering` and `TestLongPollsWhoseClientsLeaveDoNotTurnABurstIntoAnOverload`. `TestShortSteepWavesStillSwampAnApp` is expected to fail.
+**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering` and `TestShortSteepWavesStillSwampAnApp` are expected to fail.
