@@ -24,8 +24,10 @@ const (
 	Five Level = 5
 	// Six follows 62b2aab3, which is at Five.
 	Six Level = 6
+	// Seven follows 53947997, which is at Six.
+	Seven Level = 7
 	// Current is the highest level that this program knows.
-	Current = Six
+	Current = Seven
 )
 
 // ErrTooLow means that a replica runs a release that could not keep what was to be stored.
