@@ -26,6 +26,9 @@ func (a Activity) Check() error {
 	return nil
 }
 
+// IsOff reports whether an activity is turned off.
+func (r Release) IsOff(a Activity) bool { return slices.Contains(r.Off, a) }
+
 // WithOff returns the release with only these activities turned off. Their workers and schedules are put aside, where nothing acts on them.
 func (r Release) WithOff(off ...Activity) Release {
 	r.Workers, r.Schedules = slices.Concat(r.Workers, r.OffWorkers), slices.Concat(r.Schedules, r.OffSchedules)
