@@ -22,6 +22,9 @@ type Dump struct {
 	SearchPaths map[string]string `cbor:"4,keyasint,omitempty"`
 }
 
+// UsualSearchPath is the key in SearchPaths of the path that the app had in the trial. The app that is restored to may have another.
+const UsualSearchPath = "usual"
+
 // CheckSearchPaths refuses more paths than a restore could be given.
 func CheckSearchPaths(paths map[string]string) error {
 	if text, _ := json.Marshal(paths); len(text) > maxSearchPathsBytes { // a map of strings cannot fail

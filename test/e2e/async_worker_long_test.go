@@ -39,7 +39,7 @@ func TestPointsHoldAWorkersAsynchronousCommits(t *testing.T) {
 	amidWork("backup", "shop", saved)
 	amidWork("sleep", "shop")
 	c.Tidewell("mark", "shop", "asleep")
-	amidWork("restore", "shop", saved, "--yes")
+	amidWork("restore", "shop", saved, "--yes", "--redis", "keep")
 	amidWork("rewind", "shop", "--to", "asleep", "--yes")
 
 	history, err := c.API(c.Live()).History(c.Context(), "shop")

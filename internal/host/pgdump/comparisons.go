@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"tidewell/internal/app"
 )
 
 // A dump does not say which operator an unspelled comparison had found, and the app's search path is only a guess at it.
@@ -69,23 +71,20 @@ func pathKey(statement string) string {
 	return fmt.Sprintf("%x", digest[:8])
 }
 
-// usualPath is the key of the path that the app had in the trial. The app that is restored to may have another.
-const usualPath = "usual"
-
 func (l *Loader) pathFor(statement string) (path string, ok bool) {
 	if path, ok = l.paths[pathKey(statement)]; !ok && unspelledEquality.MatchString(statement) {
-		path, ok = l.paths[usualPath]
+		path, ok = l.paths[app.UsualSearchPath]
 	}
 	return path, ok
 }
 
 func (l *Loader) noteUsualPath(ctx context.Context, statement string) error {
-	if _, noted := l.paths[usualPath]; noted || !l.checksComparisons(statement) {
+	if _, noted := l.paths[app.UsualSearchPath]; noted || !l.checksComparisons(statement) {
 		return nil
 	}
 	shown, err := l.query(ctx, "SHOW search_path", 1)
 	if err == nil {
-		l.paths[usualPath] = shown[0][0]
+		l.paths[app.UsualSearchPath] = shown[0][0]
 	}
 	return err
 }

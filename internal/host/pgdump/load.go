@@ -24,7 +24,7 @@ type Loader struct {
 	settings       []keptSetting // made for good last, since they may name what the dump creates
 	mode           mode
 	path           dumpsPath
-	paths          map[string]string // by pathKey or usualPath
+	paths          map[string]string // by pathKey or app.UsualSearchPath
 	expected       map[string]string // of ListComparisons, in a trial
 	lifted         []liftedCheck
 	unfilled       []string     // statements that refresh a view, and were refused

@@ -1,6 +1,6 @@
-# A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that.
+# A dump that is restored without `search-paths.json` gave a definition the `=` on the app's search path, though it was made without that.
 
-Status: partly fixed. Rank B.
+Status: fixed. Rank B.
 
 **Found by** a tester of the restore's fixes, a model. It is what [saving the search paths](../fixed/restore-guesses-operator.md) left.
 
@@ -8,10 +8,10 @@ Status: partly fixed. Rank B.
 
 **Cause.** Both forms of the view are dumped as the same text, so the loader goes by the app's search path.
 
-**Fixed.** The loader now tries such a definition with and without the other schemas that have an `=`. If the operators differ it refuses the dump, and says how to choose either.
+**First fix.** The loader tried such a definition with and without the other schemas that have an `=`, and refused the dump if the operators differed. That left the reverse: a definition that compared as `text`, because it was made under another path than the app's, came back as `citext`.
 
-**Left.** The reverse: a definition that compared as `text`, because it was made under another path than the app's, comes back as `citext`. The dump cannot tell, and refusing this too would refuse every dump that joins on `citext` in the usual way.
+**Fix.** Two databases whose views differ gave the same dump, and plain PostgreSQL restored one of them wrongly, so nothing can tell. The loader now tries each such definition with no path and with every schema that has an `=` of the app's. If they differ it refuses, and names the two values of `--search-path`.
 
-**Cost.** A dump whose view did compare as `text` needs its `search-paths.json`, or an edit. With an `=` beyond the path, each such definition is made three times.
+**Cost.** An import with a view that joins on `citext` takes a second try. Each such definition is made three times.
 
-**Test.** `TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore` in `internal/host`, whose last assertion is expected to fail.
+**Test.** `TestADumpWithoutItsSearchPathsIsRefusedOrComparesAsBefore` in `internal/host`.

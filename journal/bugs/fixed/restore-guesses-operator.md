@@ -21,7 +21,7 @@ What worked is saved in `search-paths.json`, with the path that served for the r
 | Only compare, and refuse | An extension in a schema of its own, named by each session, is an ordinary setup |
 | Order the views by the names in their functions' text | SQL that a function builds names nothing, and an alias can look like a cycle |
 
-**No fix is possible for a dump alone.** The view that compares as `text` and the one that compares as `citext` are dumped as the same text. Such a dump is loaded under the app's path, as before, which [stays open](../open/lone-dump-guesses-operator.md).
+**No fix is possible for a dump alone.** The view that compares as `text` and the one that compares as `citext` are dumped as the same text. Such a dump is loaded under the app's path, as before, which [stays open](../fixed/lone-dump-guesses-operator.md).
 
 **What this could harm.** A sound schema could be refused, if a definition reads back with other operators or under another name. So only statements with an unspelled comparison are checked, and nothing that they inherit.
 Fifteen files of PostgreSQL's regression suite were backed up with `citext` for `text`, on the path and off it, and so was a schema with each kind of definition: none was refused for its operators.
