@@ -18,6 +18,8 @@ type Release struct {
 	Note    string    `cbor:"3,keyasint,omitempty" json:"note"`
 	// Nonce tells apart two releases that were given one version within a second, of which only one is recorded.
 	Nonce uint32 `cbor:"170,keyasint,omitempty" json:"nonce,omitempty" level:"6,optional"`
+	// OrderedUnixMS is when the deploy or rollback that chose its code began, by the home's clock.
+	OrderedUnixMS int64 `cbor:"210,keyasint,omitempty" json:"-" level:"7,optional"`
 	// Untried says that it was recorded without being run.
 	Untried bool `cbor:"110,keyasint,omitempty" json:"-" level:"5,optional"`
 

@@ -3,7 +3,6 @@
 package build
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +131,7 @@ func (b *Builder) provide(ctx context.Context, job Job) (map[plan.Runtime]runtim
 }
 
 func (b *Builder) specOf(job Job, provided map[plan.Runtime]runtimes.Runtime) host.BuildSpec {
-	release := app.Release{Env: job.Release.Env, Limits: job.Release.Limits, Path: job.Plan.Path, ImageEnv: map[string]string{}}
+	release := app.Release{Env: job.Release.Env, Limits: job.Release.Limits, Off: job.Release.Off, Path: job.Plan.Path, ImageEnv: map[string]string{}}
 	release.Limits.MemoryBytes = max(release.Limits.MemoryBytes, leastMemoryBytes)
 	for _, env := range []map[string]string{job.Release.ImageEnv, job.Plan.Env, b.config.BuildEnv} {
 		maps.Copy(release.ImageEnv, env)
@@ -147,6 +146,9 @@ func (b *Builder) specOf(job Job, provided map[plan.Runtime]runtimes.Runtime) ho
 }
 
 func (b *Builder) runSteps(ctx context.Context, steps []plan.Step, spec host.BuildSpec, w *workspace) error {
+	if spec.Release.IsOff(app.CallingOut) {
+		fmt.Fprintln(spec.Output, offlineNotice)
+	}
 	for _, step := range steps {
 		if step.When == plan.IfReused {
 			continue
@@ -156,10 +158,10 @@ func (b *Builder) runSteps(ctx context.Context, steps []plan.Step, spec host.Bui
 		}
 		fmt.Fprintf(spec.Output, "--> %s: %s\n", step.Title, spec.Argv[len(spec.Argv)-1])
 		began := time.Now()
-		err := b.host.Build(ctx, spec)
+		err := b.host.Build(ctx, confine(spec, step))
 		if errors.Is(err, host.ErrBuildExited) {
 			w.keeps = true
-			return fmt.Errorf("%s: %w: %s", step.Title, err, cmp.Or(step.Advice, "its output is above"))
+			return fmt.Errorf("%s: %w: %s", step.Title, err, adviceFor(spec, step))
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", step.Title, err)
 		}

@@ -21,10 +21,10 @@ import (
 var ErrBuildExited = errors.New("the build command exited")
 
 // BuildSpec describes a build command. It runs in a sandbox of its own with
-// outbound connections, but no database, cache or /data.
+// outbound connections, unless its release has them off, but no database, cache or /data.
 type BuildSpec struct {
 	ID      app.ID
-	Release app.Release // for Env and Limits
+	Release app.Release // for Env, Limits and Off
 	// Dir is the app's folder, which the command may change. Its files belong to
 	// the stack's uid afterwards. It must be a private copy.
 	Dir string
@@ -54,7 +54,12 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	defer box.Yield()()
 	outbound := h.outbound
 	outbound.Logf = func(format string, args ...any) { fmt.Fprintf(cmp.Or(spec.Output, io.Discard), format+"\n", args...) }
-	outbound.Gate = func(context.Context) error { return nil } // a build has no state that could be stale
+	outbound.Gate = func(context.Context) error { // a build has no state that could be stale
+		if spec.Release.IsOff(app.CallingOut) {
+			return egress.ErrOff
+		}
+		return nil
+	}
 	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
 
 	limitBytes := cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes)

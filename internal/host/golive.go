@@ -56,7 +56,7 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, in.hostName(), status)
 		}
 	}
-	if !inDoubt || c.release.Version == 1 {
+	if !inDoubt || c.release.Version == 1 || c.isWayBackFrom(current, status) {
 		return nil
 	}
 	grade, objection := c.grade(ctx)
@@ -74,6 +74,14 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 		server.HTTPProbe = service.GradeProbe(in.hostName(), healthPath, least, &grade)
 	}
 	return c.start(ctx, server, out)
+}
+
+// isWayBackFrom reports whether the current release is a site, such as a maintenance page, that sets no bar for the candidate.
+// A site need not have a server's health path, and the server that it stood in for has been live before.
+func (c *Candidate) isWayBackFrom(current app.Release, status int) bool {
+	lacksHealthPath := c.release.HealthPath != "" && status == http.StatusNotFound
+	lastServer := c.in.spec.LastServer
+	return current.Static != "" && (lacksHealthPath || lastServer != nil && lastServer() == c.release.Bundle)
 }
 
 // grade asks the process that the candidate has started.

@@ -3,13 +3,12 @@ package host
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/egress"
 )
 
-func isOffline(release app.Release) bool { return slices.Contains(release.Off, app.CallingOut) }
+func isOffline(release app.Release) bool { return release.IsOff(app.CallingOut) }
 
 // gate is Spec.Gate, unless outbound traffic is off. A release that turns it on has it while it is tried, since it may need it to boot.
 func (in *Instance) gate(ctx context.Context) error {

@@ -212,6 +212,12 @@ func TestBuild(t *testing.T) {
 	require.FileExists(t, filepath.Join(spec.Dir, "fetched"))
 	require.Equal(t, []string{publicAddr + ":443"}, world.connections())
 
+	offline := spec
+	offline.Release, offline.Output = spec.Release.WithOff(app.CallingOut), nil
+	offline.Argv = shell(`node -e 'net.connect(443, "` + publicAddr + `").end("x").pipe(process.stdout)'`)
+	require.ErrorIs(t, h.Build(t.Context(), offline), ErrBuildExited)
+	require.Len(t, world.connections(), 1)
+
 	spec.Argv = shell("echo one; echo two >&2; exit 2")
 	require.ErrorContains(t, h.Build(t.Context(), spec), "status 2")
 	require.Equal(t, "one\ntwo\n", output.String())

@@ -73,6 +73,9 @@ type Step struct {
 	When   When   `json:"when,omitempty"`
 }
 
+// BuildTitle is that of a step that runs the app's own build. All others fetch or prepare.
+const BuildTitle = "Build"
+
 const maxItems = 32
 
 // Check reports what no node could carry out.

@@ -160,7 +160,7 @@ func (a *API) filesOf(call stackCall, code *client.Code, current, next app.Relea
 	}
 	after := a.lenderAmong(ctx, current, a.Stacks.Replicas(call.id))
 	if len(code.Build) > 0 {
-		steps := []plan.Step{{Title: "Build", Argv: code.Build}}
+		steps := []plan.Step{{Title: plan.BuildTitle, Argv: code.Build}}
 		return a.runBuild(ctx, build.Job{App: call.id.Name(), Owner: string(call.id), Release: next, Plan: plan.Plan{Steps: steps}, After: after, HeldBytes: heldBytes, Output: out})
 	} else if after == "" {
 		return next.Bundle, nil

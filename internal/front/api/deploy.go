@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,7 +34,8 @@ func readChange(call stackCall) (change client.Change, err error) {
 	if err != nil {
 		return change, badRequest(err)
 	}
-	return change, nil
+	change.Began, err = readBegan(call)
+	return change, err
 }
 
 // pickNodes returns those of a new app, with its home first.
@@ -179,6 +181,9 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if call.unproven && !slices.Contains(kept, change.Code.Bundle) {
 		return next, failure(http.StatusForbidden, "these files are neither this app's, nor were they uploaded with this token to this node within the hour: upload them again")
 	}
+	if err := checkNotOvertaken(change, current, time.Now()); err != nil {
+		return next, err
+	}
 	if change.Rollback != 0 {
 		if base, err = a.earlierRelease(call.id, change.Rollback, base.Version); err != nil {
 			return next, err
@@ -196,6 +201,9 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	}
 	if next, err = change.Apply(base); err != nil {
 		return next, badRequest(err)
+	}
+	if change.Code != nil || change.Rollback != 0 {
+		next.OrderedUnixMS = cmp.Or(change.Began, time.Now()).UnixMilli()
 	}
 	if current.Version == 0 {
 		if current.Ceiling, err = a.keptCeiling(call); err != nil {

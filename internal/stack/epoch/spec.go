@@ -20,6 +20,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		ID: e.ID, Release: release, BundleDir: bundleDir, Sealed: e.Before.Sealed, Likely: e.Likely,
 		Renewing: e.stopsToSleep, Spend: e.spend, Sync: e.flushVolume, Witness: &e.mounts[app.Web].witness,
 		FindBundle: func(ctx context.Context) (string, error) { return e.node.BundleDir(ctx, release) },
+		LastServer: e.lastServer,
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return e.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
@@ -38,6 +39,15 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		FetchBlock: e.node.FetchBlock,
 	}
+}
+
+func (e *Epoch) lastServer() (bundle string) {
+	for _, release := range e.State().Releases {
+		if release.Static == "" {
+			bundle = release.Bundle
+		}
+	}
+	return bundle
 }
 
 func (e *Epoch) lacksDatabase() bool {

@@ -34,6 +34,7 @@ type deployVerb struct {
 }
 
 func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
+	began := time.Now()
 	if err := app.CheckName(v.App.Name); err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	change.NoStart, change.Home = v.NoStart, v.Node
+	change.NoStart, change.Home, change.Began = v.NoStart, v.Node, began
 	return adviseOnTmp(release(ctx, api, v.App.Name, change))
 }
 

@@ -50,6 +50,9 @@ type Change struct {
 	// Turn has true for what is to be on, and false for what is to be off. A rollback changes neither.
 	Turn map[app.Activity]bool `json:"turn,omitempty"`
 
+	// Began, if set, is when the caller set about a deploy. It is refused if one that began later has ended first.
+	Began time.Time `json:"-"`
+
 	// Home names the node that a new app prefers. An app that exists stays where it is.
 	Home string `json:"home,omitempty"`
 	// NoStart records the release without running it; the first request does.

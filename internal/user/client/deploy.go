@@ -46,13 +46,21 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	}
 	var end End
 	err := c.whileBusy(ctx, out, func() (err error) {
-		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"), change, out)
+		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"+change.ageQuery()), change, out)
 		return err
 	})
 	if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
 		return c.learnFate(ctx, name, lost)
 	}
 	return end, err
+}
+
+// ageQuery sends Began as an age, so that the caller's clock does not matter.
+func (c Change) ageQuery() string {
+	if c.Began.IsZero() {
+		return ""
+	}
+	return "?age=" + time.Since(c.Began).Round(time.Millisecond).String()
 }
 
 // whileBusy repeats a call for as long as it is refused before it has begun. A swamped node may
