@@ -100,6 +100,8 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
 | The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
+| The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
+| The cluster and its front | [order-of-deploys](design/order-of-deploys.md) | The deploy that began last stays, and a maintenance page sets no bar for the server that it stood in for. |
 | The cluster and its front | [peer](design/peer.md) | Nodes dial each other on demand, and a stream is its own connection. Stands: yes. |
 | The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: but for the choice among them, and rebalancing. |
 | The cluster and its front | [proxy](design/proxy.md) | Our own HTTP client, so that a request is sent once. Stands: yes. |
@@ -197,9 +199,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and a release that gives only 404 goes live if it has no health path. | open |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | partly fixed |
 | [local-install-ends-builds](bugs/open/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | partly fixed |
-| [lone-dump-guesses-operator](bugs/fixed/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gives a definition the `=` on the app's search path, though it was made without that. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | B | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
-| [restore-leaves-durable-cache](bugs/fixed/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still has values from the replaced database. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | B | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | B | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
@@ -502,6 +502,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
+| [lone-dump-guesses-operator](bugs/fixed/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gave a definition the `=` on the app's search path, though it was made without that. | fixed |
 | [lost-app-passed-in-silence](bugs/fixed/lost-app-passed-in-silence.md) | B | A whole restore exited 0 without naming a lost app of which the archive had nothing. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [mark-lacks-async-commits](bugs/fixed/mark-lacks-async-commits.md) | B | A mark lacked rows that were confirmed with `synchronous_commit=off`. | fixed |
@@ -542,6 +543,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [report-replaces-site](bugs/fixed/report-replaces-site.md) | B | A site in `public` whose build also wrote `out/index.html` had `out` published. | fixed |
 | [request-overtakes-timer-query](bugs/fixed/request-overtakes-timer-query.md) | B | The first request after a wake overtook a due timer that waited for a query, and got the old value. | fixed |
 | [restarted-wait-ends-early](bugs/fixed/restarted-wait-ends-early.md) | B | `sleep`, `poll` or a timed futex wait can end early with `EINTR`, if a freeze meets it just as a second signal without a handler has woken it. | fixed |
+| [restore-leaves-durable-cache](bugs/fixed/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still had values from the replaced database. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
 | [rollback-persists-damaged-file](bugs/fixed/rollback-persists-damaged-file.md) | B | A rollback copied a damaged file into a persisted folder, where it stayed. | fixed |
