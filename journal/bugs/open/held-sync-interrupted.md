@@ -1,6 +1,6 @@
 # A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`.
 
-Status: open. Rank B10.
+Status: open. Rank C.
 
 Found at `193cba1` by a tester, a model: 93 of 3,000 calls under a timer of 500 µs, with no sleep. Plain Linux never does that.
 
@@ -18,3 +18,5 @@ Found at `193cba1` by a tester, a model: 93 of 3,000 calls under a timer of 500 
 
 **Tests.** `TestHeldCallsAreServedWhileTheNodeGetsSignals` shows that none fails with `SA_RESTART`. The way `cut-short` in `test/faults/sync_test.go` shows that one that is cut short loses nothing.
 `TestNoSignalFailsASync` is expected to fail.
+
+**It is a loud failure, and no wrong answer:** the call is safe to repeat, and never succeeds falsely.

@@ -1,6 +1,6 @@
 # After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`.
 
-Status: open. Rank B.
+Status: open. Rank C.
 
 **Found by** a tester of the engine's fixes, a model. It came with [the fix for start times](../fixed/child-start-time.md).
 
@@ -14,3 +14,5 @@ Ten seconds after the wake it took 0.11 without, 0.087 at 250 requests a second,
 for each twentieth of a processor, which would stall one that lists its processes. It still charges nothing, and a signal must end the wait, so an app with a fast timer escapes it.
 
 **Test.** `images/stat_reads_escape_cpus.py` in `test/known`, expected to fail. The node took 0.17 to 0.18 of a processor, against a limit of 0.05. Its app only maps a file with the name of psutil's library, which is what the node looks for.
+
+**It is a matter of accounting, and no wrong answer.**

@@ -1,6 +1,6 @@
 # `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`.
 
-Status: partly fixed. Rank B.
+Status: partly fixed. Rank C.
 
 **Found by** [a tester of the clocks](../../runs/breaking-clocks.md), a model. The manual had it as a limit.
 
@@ -28,3 +28,5 @@ The count starts anew when a `poll` is woken and finds nothing, and a kernel bef
 `TestWaitsThatHideTheirTimeLeftCountTheirTimeAwakeToo` failed once beside the other unit tests: none of its three waits had been credited with 3 of its 4 s awake. Alone it passed 48 of 48.
 The likely cause is that the scheduler's clock leaves out interrupts and what a hypervisor steals. Minutes later those took 0.5 to 1 s of the test's 4 s on the worst processor, but the failure did not recur.
 That lateness is this bug, so the old assertion is now its race. A second reader, a model, objected that nothing then guarded the fix. So the test also demands that all three have ended after that missed time, which fails without the fix.
+
+**It is a delay, and no wrong answer:** no wait ends early.

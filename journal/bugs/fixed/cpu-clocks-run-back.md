@@ -1,6 +1,6 @@
 # CPU clocks start from zero at each wake.
 
-Status: open. Rank B.
+Status: closed. Rank B.
 
 `time.process_time()` went from 1.5 s to 0 over a sleep. A woken process is a new task, and Linux has no way to give it a past.
 
@@ -14,4 +14,7 @@ Status: open. Rank B.
 | Answer `clock_gettime`, `getrusage` and `times` from the node | Each call, which collectors and profilers make often, becomes a round trip that a signal can fail. `/proc` would still differ |
 
 `docs/compatibility.md` states it. CPU timers keep their time left, which `TestTimersGoOn` checks.
-`TestTheCPUClockGoesOnAfterASleep` is expected to fail.
+
+**Closed as a limit.** Linux has no call that sets these clocks, answering from outside breaks programs, and no save can see who has read one. The one harm that was shown, in Node, is mended by its shim.
+
+**Tests.** `TestTheCPUClockRunsAfterASleep`.

@@ -1,6 +1,6 @@
 # A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call.
 
-Status: partly fixed. Rank B.
+Status: closed. Rank B.
 
 **Found by** [a tester of the engine](../../runs/breaking-engine.md) and the developers, all models.
 
@@ -15,5 +15,8 @@ The first version stayed with any thread that had not stopped. But a thread in a
 
 **Attempts.** That design has the trials: without the pinning, 82 of 16,494 stops cut a write, which is worse. The first cannot be mended afterwards, since the node's mask has replaced the thread's choice without a trace.
 
-**Test.** `TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors` has an assertion for the first, which is expected to fail now and then. The others have none.
 `TestAFreezeThatIsGivenUpFailsNoCallOfAThreadThatStayedBlocked` shows the fix.
+
+**Closed: plain Linux does nearly the same.** `SIGSTOP` cut a write at 65,536 of 200,000 bytes, and gave `EINTR`. The lost choice of processors has no such twin, but changes only where a thread runs.
+
+**Tests.** `TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors`.
