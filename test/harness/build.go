@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 // buildDir holds what is made once for all the tests of a package.
@@ -54,6 +55,23 @@ func BinaryAt(t testing.TB, commit string) string {
 
 var earlierBuilds sync.Map // by commit
 
+// Precompile fills Go's cache for Binary, and for BinaryAt with these commits.
+func Precompile(commits []string) (err error) {
+	if buildDir, err = os.MkdirTemp(scratchRoot(), "tidewell-build-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(buildDir)
+	if _, err := builds[false](); err != nil { // first, since the others share its libraries
+		return err
+	}
+	var others errgroup.Group
+	others.Go(func() error { _, err := builds[true](); return err })
+	for _, commit := range commits {
+		others.Go(func() error { _, err := buildAt(commit); return err })
+	}
+	return others.Wait()
+}
+
 func buildAt(commit string) (string, error) {
 	source := filepath.Join(buildDir, commit)
 	if err := os.Mkdir(source, 0o755); err != nil {
@@ -67,10 +85,11 @@ func buildAt(commit string) (string, error) {
 }
 
 // build compiles the module that holds the folder source, or this one if that is empty.
+// With -trimpath, Go's cache serves the same source in any folder, so each commit is compiled only once on a machine.
 func build(source, into, tags string) (string, error) {
 	path := filepath.Join(into, "tidewell"+tags)
 	race := os.Getenv("TIDEWELL_RACE") != ""
-	cmd := exec.Command("go", "build", "-tags="+tags, fmt.Sprint("-race=", race), "-o", path, "tidewell/cmd/tidewell")
+	cmd := exec.Command("go", "build", "-trimpath", "-tags="+tags, fmt.Sprint("-race=", race), "-o", path, "tidewell/cmd/tidewell")
 	cmd.Dir = source
 	if !race {
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
