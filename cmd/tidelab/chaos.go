@@ -57,15 +57,19 @@ func (v *chaosRun) Run(ctx context.Context) error {
 		return err
 	}
 	v.Cluster.Archive = slices.Contains(v.Load.Also, chaos.Restores)
-	cluster, err := local.Start(ctx, v.Cluster)
+	stopNoting, err := local.NotePressure(record)
 	if err != nil {
 		return err
+	}
+	cluster, err := local.Start(ctx, v.Cluster)
+	if err != nil {
+		return errors.Join(err, stopNoting())
 	}
 	v.Load.Outbound = local.Outbound
 	err = chaos.Run(ctx, cluster.Addresses(), v.Load, record, func(ctx context.Context, load chaos.Load) error {
 		return cluster.Break(ctx, v.Plan, v.Load.Seed, load, record)
 	})
-	if err = errors.Join(err, cluster.Close(), record.Close()); err != nil {
+	if err = errors.Join(err, cluster.Close(), stopNoting(), record.Close()); err != nil {
 		err = fmt.Errorf("the run failed: %w", err)
 	}
 	if err = errors.Join(err, (&chaosCheck{Files: []string{path}, Examples: 5}).Run()); err != nil {

@@ -2,6 +2,7 @@ package chaos_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"tidewell/internal/lab/chaos/witness"
 )
 
-// bugsOfStarvation names the open bug by which a starved machine breaks a promise.
+// bugsOfStarvation names the open bug by which a starved run breaks a promise, by no more than the time that it lost.
 var bugsOfStarvation = map[string]string{
 	check.RefusalTime: "late-refusals",
 	check.Takeover:    "slow-takeover",
@@ -56,22 +57,41 @@ func TestAPlantedMissFailsUnlessItIsAnOpenBugs(t *testing.T) {
 	for second := 1.0; second < 13; second += 0.5 {
 		outage = append(outage, refusal(at(second, second+0.1)))
 	}
-	for promise, calls := range map[string][]*history.Call{
-		check.RefusalTime: {refusal(at(1, 7))},
-		check.Takeover:    outage,
-		check.Outcomes:    {{Span: at(1, 46), Stack: "shop", Error: "no answer"}},
-	} {
-		for _, waited := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond} {
-			record := &history.Run{Calls: calls, Pressures: []*history.Pressure{{Span: at(2, 3), Processors: waited}}}
-			record.Stacks = []string{"shop"}
-			var got failures
-			for _, v := range check.Run(record).Verdicts {
-				if v.Promise == promise {
-					judge(&got, v)
-				}
-			}
-			isExpected := waited > time.Second/2 && promise != check.Outcomes
-			assert.Equal(t, isExpected, got.text == "", "%s, with %v of a second spent waiting", promise, waited)
+	// starved gives the seconds from 2 on, in each of which the run waited so long for processors.
+	starved := func(seconds int, waited time.Duration) (all []*history.Pressure) {
+		for i := range seconds {
+			all = append(all, &history.Pressure{Span: at(float64(2+i), float64(3+i)), Processors: waited})
 		}
+		return all
+	}
+	const little, most = 400 * time.Millisecond, 900 * time.Millisecond
+	late, unanswered := []*history.Call{refusal(at(1, 7))}, []*history.Call{{Span: at(1, 46), Stack: "shop", Error: "no answer"}}
+	behindDisk := []*history.Pressure{{Span: at(2, 3), Disk: most}, {Span: at(3, 4), Disk: most}}
+	slowDisk := []*history.Fault{{Span: at(1, 5), Kind: history.SlowDisk, Nodes: []string{"n1"}}}
+	restart := []*history.Fault{{Span: at(0, 9), Kind: history.Restart, Nodes: []string{"n1"}}}
+	for name, c := range map[string]struct {
+		promise    string
+		record     history.Run
+		isExpected bool
+	}{
+		"a refusal 1 s late on a machine that is merely busy": {check.RefusalTime, history.Run{Calls: late, Pressures: starved(5, little)}, false},
+		"the same, with 0.9 s lost":                           {check.RefusalTime, history.Run{Calls: late, Pressures: starved(1, most)}, false},
+		"the same, with 1.8 s lost":                           {check.RefusalTime, history.Run{Calls: late, Pressures: starved(2, most)}, true},
+		"the same, with 1.8 s lost to a disk":                 {check.RefusalTime, history.Run{Calls: late, Pressures: behindDisk}, true},
+		"the same, if the run had slowed that disk":           {check.RefusalTime, history.Run{Calls: late, Pressures: behindDisk, Faults: slowDisk}, false},
+		"the same, with time lost only afterwards":            {check.RefusalTime, history.Run{Calls: late, Pressures: starved(20, most)[5:]}, false},
+		"a takeover 2.1 s late, with 1.8 s lost":              {check.Takeover, history.Run{Calls: outage, Pressures: starved(2, most)}, false},
+		"a takeover 2.1 s late, with 2.7 s lost":              {check.Takeover, history.Run{Calls: outage, Pressures: starved(3, most)}, true},
+		"a restart's refusal, with 2.7 s of 6 lost":           {check.Planned, history.Run{Calls: late, Pressures: starved(3, most), Faults: restart}, false},
+		"a restart's refusal, with 3.6 s of 6 lost":           {check.Planned, history.Run{Calls: late, Pressures: starved(4, most), Faults: restart}, true},
+		"no answer at all, whatever was lost":                 {check.Outcomes, history.Run{Calls: unanswered, Pressures: starved(44, most)}, false},
+	} {
+		c.record.Stacks = []string{"shop"}
+		verdicts := check.Run(&c.record).Verdicts
+		v := verdicts[slices.IndexFunc(verdicts, func(v check.Verdict) bool { return v.Promise == c.promise })]
+		assert.NotEmpty(t, v.Violations, name)
+		var got failures
+		judge(&got, v)
+		assert.Equal(t, c.isExpected, got.text == "", name)
 	}
 }

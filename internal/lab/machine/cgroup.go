@@ -22,15 +22,25 @@ type cgroup struct {
 	v1  bool
 }
 
-// ownCgroup returns this process's group under a controller of version 1, or else under version 2.
-func ownCgroup(controller string) (cgroup, error) {
+const runPrefix = "tidelab-"
+
+func ownGroups() ([]procfs.Cgroup, error) {
 	self, err := procfs.Self()
 	if err != nil {
-		return cgroup{}, err
+		return nil, err
 	}
 	groups, err := self.Cgroups()
 	if err != nil || len(groups) == 0 {
-		return cgroup{}, errors.Join(err, errors.New("this process is in no cgroup"))
+		return nil, errors.Join(err, errors.New("this process is in no cgroup"))
+	}
+	return groups, nil
+}
+
+// ownCgroup returns this process's group under a controller of version 1, or else under version 2.
+func ownCgroup(controller string) (cgroup, error) {
+	groups, err := ownGroups()
+	if err != nil {
+		return cgroup{}, err
 	}
 	if i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, controller) }); i >= 0 {
 		return cgroup{filepath.Join("/sys/fs/cgroup", controller, groups[i].Path), true}, nil
@@ -40,7 +50,7 @@ func ownCgroup(controller string) (cgroup, error) {
 
 // descend makes a group for this run beneath g, and turns g into it.
 func (g *cgroup) descend() error {
-	g.dir = filepath.Join(g.dir, fmt.Sprint("tidelab-", os.Getpid()))
+	g.dir = filepath.Join(g.dir, fmt.Sprint(runPrefix, os.Getpid()))
 	return os.Mkdir(g.dir, 0o755)
 }
 
@@ -53,6 +63,14 @@ func (g *cgroup) remove() error {
 			return err
 		}
 	}
+}
+
+// leave moves this process to the group above, and removes this one.
+func (g *cgroup) leave() error {
+	if err := enter(filepath.Dir(g.dir)); err != nil {
+		return err
+	}
+	return g.remove()
 }
 
 // enter moves this process to a group. Those that it starts stay there.

@@ -113,7 +113,7 @@ type Verdict struct {
 	Cases      int
 	Evidence   string
 	Violations []string
-	// Starved counts the violations of a timed promise that came while the machine was starved.
+	// Starved counts the violations of a timed promise that the time which the run was starved accounts for.
 	Starved int
 	// Longest is the worst case of a promise that limits a time.
 	Longest time.Duration

@@ -25,7 +25,7 @@ func checkEnds(r *run, v *Verdict) {
 			return (f.Kind == history.PowerLoss || f.Kind == history.Isolate) && f.Stops(c.Node) && f.Overlaps(c.Span)
 		})
 		if c.End > allowed.End && !vanished {
-			r.miss(v, c.Span, "%s", describe(c))
+			r.late(v, c.Span, c.End.Sub(allowed.End), "%s", describe(c))
 		}
 	}
 }
@@ -58,29 +58,9 @@ func checkLetGo(r *run, v *Verdict) {
 		for _, held := range look.Held {
 			span := history.Span{Start: held.Since, End: look.At}
 			if v.Longest = max(v.Longest, span.Took()); span.Took() > limit {
-				r.miss(v, span, "%v..%v %s is open", span.Start, span.End, held.Path)
+				r.late(v, span, span.Took()-limit, "%v..%v %s is open", span.Start, span.End, held.Path)
 			}
 		}
 	}
 	v.Evidence = fmt.Sprintf("looks at the nodes' open files; an idle image was seen open for %v at most", v.Longest.Round(time.Millisecond))
-}
-
-// starvedPercent is for how much of a second some task must wait, for a disk or a processor, on a starved machine.
-const starvedPercent = 50
-
-// miss adds a violation, with the machine's worst second in its span if the record has any.
-func (r *run) miss(v *Verdict, span history.Span, format string, args ...any) {
-	var disk, processors time.Duration // in percent
-	for _, p := range r.Pressures {
-		if p.Overlaps(span) {
-			disk, processors = max(disk, 100*p.Disk/p.Took()), max(processors, 100*p.Processors/p.Took())
-		}
-	}
-	if max(disk, processors) >= starvedPercent {
-		v.Starved++
-	}
-	if len(r.Pressures) > 0 {
-		format, args = format+" [pressure: disks %d%%, processors %d%%]", append(args, disk, processors)
-	}
-	v.violate(format, args...)
 }

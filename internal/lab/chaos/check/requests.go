@@ -103,7 +103,7 @@ func checkRefusalTime(r *run, v *Verdict) {
 		default:
 			v.Cases++
 			if v.Longest = max(v.Longest, c.Took()); c.Took() > refusalLimit {
-				r.miss(v, c.Span, "%s: too late", describe(c))
+				r.late(v, c.Span, c.Took()-refusalLimit, "%s: too late", describe(c))
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func checkSleeps(r *run, v *Verdict) {
 				continue
 			}
 			if v.Cases++; !slices.ContainsFunc(all[i].calls, func(c *history.Call) bool { return c.Wake != "" }) {
-				r.miss(v, rest, "%s: no wake, though the stack had been left alone since %v", describe(first), rest.Start)
+				r.late(v, rest, first.Start.Sub(rest.Start)-settled, "%s: no wake, though the stack had been left alone since %v", describe(first), rest.Start)
 			}
 		}
 	}
@@ -106,7 +106,8 @@ func checkWakeTime(r *run, v *Verdict) {
 		v.Evidence = fmt.Sprintf("%s, %d of them over %v; %s", v.Evidence, len(late), limit, percentiles(took))
 	}
 	for i := 0; !withinP99(len(late), len(took)) && i < len(late); i++ {
-		r.miss(v, late[i].Span, "%s: %s", describe(late[i]), late[i].Timing)
+		waited, _ := wakeTime(late[i])
+		r.late(v, late[i].Span, waited-limit, "%s: %s", describe(late[i]), late[i].Timing)
 	}
 }
 

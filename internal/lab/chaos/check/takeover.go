@@ -78,6 +78,13 @@ func (r *run) quorumless(stack string) (spans []history.Span) {
 	return spans
 }
 
+func longer(a, b history.Span) history.Span {
+	if b.Took() > a.Took() {
+		return b
+	}
+	return a
+}
+
 // checkTakeover bounds each outage. While a fault may have taken the quorum away the clock
 // is stopped, and it starts afresh when that fault ends.
 func checkTakeover(r *run, v *Verdict) {
@@ -85,7 +92,7 @@ func checkTakeover(r *run, v *Verdict) {
 	for _, stack := range r.Stacks {
 		quorumless := r.quorumless(stack)
 		for _, outage := range r.outages(stack) {
-			cause, from, longest := "no fault", outage.Start, time.Duration(0)
+			cause, from, longest := "no fault", outage.Start, history.Span{}
 			for _, f := range r.Faults {
 				if f.Start <= outage.End && outage.Start <= f.End.Add(aftermath) {
 					cause = string(f.Kind)
@@ -93,13 +100,13 @@ func checkTakeover(r *run, v *Verdict) {
 			}
 			for _, span := range quorumless {
 				if span.Start <= outage.End && outage.Start <= span.End.Add(aftermath) {
-					cause, from, longest = "after several nodes at once", max(from, span.End), max(longest, span.Start.Sub(from))
+					cause, from, longest = "after several nodes at once", max(from, span.End), longer(longest, history.Span{Start: from, End: span.Start})
 				}
 			}
-			longest = max(longest, outage.End.Sub(from))
-			v.Cases, v.Longest = v.Cases+1, max(v.Longest, longest)
-			if took[cause] = append(took[cause], longest); longest > takeoverLimit {
-				r.miss(v, outage, "%v %s: no answer for %v (%s)", outage.Start, stack, longest.Round(time.Millisecond), cause)
+			longest = longer(longest, history.Span{Start: from, End: outage.End})
+			v.Cases, v.Longest = v.Cases+1, max(v.Longest, longest.Took())
+			if took[cause] = append(took[cause], longest.Took()); longest.Took() > takeoverLimit {
+				r.late(v, longest, longest.Took()-takeoverLimit, "%v %s: no answer for %v (%s)", outage.Start, stack, longest.Took().Round(time.Millisecond), cause)
 			}
 		}
 	}

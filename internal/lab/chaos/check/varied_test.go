@@ -164,5 +164,5 @@ func TestAMissedDeadlineNamesThePressureAndStillCounts(t *testing.T) {
 	s.Pressures = []*history.Pressure{{Span: history.Span{Start: c.Start, End: c.Start.Add(time.Second)}, Disk: 800 * time.Millisecond}}
 	var report strings.Builder
 	check.Run(s.Run).Print(&report, 1)
-	require.Contains(t, report.String(), "too late [pressure: disks 80%, processors 0%]")
+	require.Contains(t, report.String(), "too late [starved for 800ms of 5.1s]")
 }

@@ -45,7 +45,7 @@ type Placed struct {
 	Replicas []string `json:"replicas"`
 }
 
-// Pressure says for how much of a span some task of the machine waited for a disk, or for a processor.
+// Pressure says for how much of a span some task of the run waited for a disk, or for a processor.
 type Pressure struct {
 	Span
 	Disk       time.Duration `json:"disk_ns"`

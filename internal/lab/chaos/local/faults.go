@@ -138,7 +138,6 @@ func (c *Cluster) Break(ctx context.Context, plan Plan, seed uint64, load chaos.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.keepEvicting(ctx, &background)
-	background.Go(func() { notePressure(ctx, record) })
 	heldSince := map[openImage]history.Time{}
 	random := rand.New(rand.NewPCG(seed, 0))
 	kinds := plan.kinds(c.opts)

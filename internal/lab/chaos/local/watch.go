@@ -2,35 +2,42 @@ package local
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/machine"
 	"tidewell/internal/wait"
 )
 
-// notePressure records how far the whole machine fell behind in each second, until ctx ends.
-func notePressure(ctx context.Context, record *history.Writer) {
-	since, disk, processors := history.Now(), stalled("io"), stalled("cpu")
-	for wait.For(ctx, time.Second) {
-		p := history.Pressure{Span: history.Span{Start: since, End: history.Now()}, Disk: stalled("io") - disk, Processors: stalled("cpu") - processors}
-		since, disk, processors = p.End, disk+p.Disk, processors+p.Processors
-		record.Add(history.Entry{Pressure: &p})
+// NotePressure records, until stop, how long this process and those that it starts from now on have waited in each second.
+func NotePressure(record *history.Writer) (stop func() error, err error) {
+	gauge, err := machine.NewGauge()
+	if err != nil {
+		return nil, err
 	}
-}
-
-// stalled returns for how long some task has waited for the resource since the machine booted, or zero if the kernel does not say.
-func stalled(resource string) time.Duration {
-	text, _ := os.ReadFile("/proc/pressure/" + resource)
-	_, total, _ := strings.Cut(string(text), "total=")
-	var micros int64
-	_, _ = fmt.Sscan(total, &micros)
-	return time.Duration(micros) * time.Microsecond
+	ctx, cancel := context.WithCancel(context.Background())
+	var noting sync.WaitGroup
+	noting.Go(func() {
+		since := history.Now()
+		processors, disk := gauge.Read()
+		for more := true; more; {
+			more = wait.For(ctx, time.Second)
+			allProcessors, allDisk := gauge.Read()
+			p := history.Pressure{Span: history.Span{Start: since, End: history.Now()}, Disk: allDisk - disk, Processors: allProcessors - processors}
+			since, processors, disk = p.End, allProcessors, allDisk
+			record.Add(history.Entry{Pressure: &p})
+		}
+	})
+	return func() error {
+		cancel()
+		noting.Wait()
+		return gauge.Close()
+	}, nil
 }
 
 // openImage is a descriptor that a node has for a file of a stack's image.
