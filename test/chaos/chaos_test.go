@@ -116,7 +116,7 @@ func TestChoresHoldBesideFullAndDamagedDisks(t *testing.T) {
 func TestNothingFailsBetweenOrDuringOrderlyRestarts(t *testing.T) {
 	t.Parallel()
 	requirePromises(t, "--disk-gib 0 --nodes 5 --resting 4 --chores-every 5s --calm 18s", "restart,drain-restart",
-		check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.Backups, check.Names)
+		check.Standby, check.Undisturbed, check.Orders, check.Restarts, check.Planned, check.Backups, check.Names)
 }
 
 func TestDurableCachesKeepEveryKeyUnderFaults(t *testing.T) {
@@ -127,6 +127,17 @@ func TestDurableCachesKeepEveryKeyUnderFaults(t *testing.T) {
 func TestPointsAndRewindsHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	requirePromises(t, "--rewind-every 500ms --nodes 3 --chores-every 0", "kill,partition,power-loss,power-loss-all", check.Points)
+}
+
+func TestPromisesHoldWhenAPowerLossTakesTheMachinesMemory(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--keep-marks=false --nodes 3 --chores-every 0 --overlap 0.5", "power-loss,power-loss-all,reboot,kill")
+}
+
+// The witness is small, so the other runs mostly load it whole.
+func TestPromisesHoldWhilePartsArePaged(t *testing.T) {
+	t.Parallel()
+	requirePromisesWith(t, harness.Paged, "--nodes 4 --chores-every 0", "kill,pause,partition,power-loss,slow-disk,bad-sectors")
 }
 
 // turns bounds the clusters that are judged at once. Each writes over 100 MB/s, and a disk that is behind its load is a fault that no record shows.

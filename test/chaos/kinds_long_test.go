@@ -35,11 +35,6 @@ func TestExtraLoadsReportTheirRemovedGuards(t *testing.T) {
 	}
 }
 
-func TestPromisesHoldWhenAPowerLossTakesTheMachinesMemory(t *testing.T) {
-	t.Parallel()
-	requirePromises(t, "--keep-marks=false --nodes 3 --chores-every 0 --overlap 0.5", "power-loss,power-loss-all,reboot,kill")
-}
-
 func TestDeadlinesReportTheirRemovedGuards(t *testing.T) {
 	for guard, promise := range map[string]string{"refusal": check.RefusalTime, "takeover": check.Takeover, "answer": check.Outcomes} {
 		t.Run(guard, func(t *testing.T) {
