@@ -81,6 +81,14 @@ func (s *script) fault(kind history.Kind, lasts time.Duration, nodes ...string) 
 	s.Faults = append(s.Faults, &history.Fault{Span: history.Span{Start: s.now, End: s.now.Add(lasts)}, Kind: kind, Nodes: nodes})
 }
 
+// breakOffByRestart adds a request that is two seconds old when another node is told to stop, and fails so long after that.
+func (s *script) breakOffByRestart(op witness.Op, after time.Duration) {
+	c := fail(s.send(op), 502)
+	s.pass(2 * time.Second)
+	s.fault(history.Restart, time.Minute, "n1")
+	c.End = s.pass(after).End
+}
+
 func (s *script) crash() { s.fault(history.Kill, time.Minute, "n1") }
 
 func (s *script) log(arrivals ...witness.Arrival) {
@@ -292,6 +300,13 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		"a request that a restart broke off": {func(s *script) {
 			s.fault(history.Restart, time.Minute, "n1")
 			fail(s.send(witness.Read), 502)
+		}, broken(check.Restarts, check.Planned)},
+		"a fill that a restart broke off after its grace": {func(s *script) { s.breakOffByRestart(witness.Fill, 10100*time.Millisecond) }, nil},
+		"a fill of over 10 s that a restart broke off within its grace": {func(s *script) {
+			s.breakOffByRestart(witness.Fill, 9900*time.Millisecond)
+		}, broken(check.Restarts, check.Planned)},
+		"a read that hung through a restart's grace": {func(s *script) {
+			s.breakOffByRestart(witness.Read, 10100*time.Millisecond)
 		}, broken(check.Restarts, check.Planned)},
 		"a request that was open when a link was cut": {func(s *script) {
 			s.fault(history.CutLink, time.Minute, "n0", "n1")

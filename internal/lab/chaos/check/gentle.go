@@ -15,7 +15,7 @@ func (r *run) metOnly(kind history.Kind) []*history.Call {
 	})
 }
 
-// checkRestarts lets an orderly restart refuse a request that enters elsewhere, but not break it off.
+// checkRestarts lets an orderly restart refuse a request that enters elsewhere, but not break it off within its grace.
 func checkRestarts(r *run, v *Verdict) {
 	refusals := 0
 	for _, c := range r.metOnly(history.Restart) {
@@ -24,7 +24,7 @@ func checkRestarts(r *run, v *Verdict) {
 		}
 		if v.Cases++; refused(c) {
 			refusals++
-		} else if !c.Acknowledged() {
+		} else if !c.Acknowledged() && !r.outlastedGrace(c) {
 			r.miss(v, c.Span, "%s", describe(c))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/lab/chaos/witness"
 )
 
 // grace is how long a drain or an orderly stop waits for a visit.
@@ -26,7 +27,7 @@ func checkPlanned(r *run, v *Verdict) {
 		switch {
 		case c.Acknowledged():
 			v.Longest = max(v.Longest, c.Waited())
-		case r.metFullVolume(c) || r.metFlood(c):
+		case r.metFullVolume(c) || r.metFlood(c) || r.outlastedGrace(c):
 		case c.Channel != history.Response && (r.cameToStoppingNode(c.Node, c.End) || steps[at].Start < whole.Start.Add(arrivalTime) || steps[at].Start.Add(grace) < c.End):
 			cut++
 		default:
@@ -39,6 +40,14 @@ func checkPlanned(r *run, v *Verdict) {
 		}
 	}
 	v.Evidence = fmt.Sprintf("calls during drains and orderly restarts, the slowest in %v; %d sessions were cut that had no grace left", v.Longest.Round(time.Millisecond), cut)
+}
+
+// outlastedGrace reports whether a fill was broken off by a planned step, once it had had its grace beside that.
+// A fill takes as long as the disk needs. Any other request that lasts so long has hung, and is not excused.
+func (r *run) outlastedGrace(c *history.Call) bool {
+	return c.Op == witness.Fill && c.Reply == nil && !unsent(c) && slices.ContainsFunc(r.plannedSteps(), func(step history.Span) bool {
+		return c.End <= step.End && c.End.Sub(max(c.Start, step.Start)) >= grace
+	})
 }
 
 // arrivalTime is how long after its start a call may still be on its way in.
