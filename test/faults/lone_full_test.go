@@ -28,5 +28,5 @@ func TestAnAwakeStackOutlastsALoneNodesFullDisk(t *testing.T) {
 	a.tryWrite(n, 16<<20)
 	require.NoError(t, os.RemoveAll(filler))
 	a.writeAndRead(n)
-	known.Race(t, "full-lone-node-boots", func(t known.T) { require.Equal(t, epoch, c.Status(a.name).Epoch) })
+	known.Bug(t, "full-lone-node-boots", func(t known.T) { require.Equal(t, epoch, c.Status(a.name).Epoch) })
 }

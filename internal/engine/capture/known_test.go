@@ -28,8 +28,13 @@ while input() == "":
 	began := time.Now()
 	time.Sleep(2 * time.Second) // the passing of time is what is tested
 	part.Ask("")
+	asleep := time.Now()
 	oversleep(t, part, time.Hour-time.Since(began)+time.Second)
-	known.Race(t, "waits-end-late", func(t known.T) { require.Equal(t, "False", part.Ask("")) })
+	waits, expect := part.Ask(""), known.Bug
+	if time.Since(asleep) >= time.Second { // by which the poll is late, so a slow machine has let it end
+		expect = known.Race
+	}
+	expect(t, "waits-end-late", func(t known.T) { require.Equal(t, "False", waits) })
 }
 
 func TestASigtimedwaitFallsDueAfterTheWake(t *testing.T) {
@@ -38,7 +43,7 @@ func TestASigtimedwaitFallsDueAfterTheWake(t *testing.T) {
 	awaitRest(t, part)
 	oversleep(t, part, time.Hour-time.Second)
 	time.Sleep(2 * time.Second) // the passing of time is what is tested
-	known.Race(t, "waits-end-late", func(t known.T) { require.Equal(t, "sigtimedwait ", part.Ask("")) })
+	known.Bug(t, "waits-end-late", func(t known.T) { require.Equal(t, "sigtimedwait ", part.Ask("")) })
 }
 
 func TestAnOpenTemporaryFileAfterVeryManyOthersCanBeSaved(t *testing.T) {

@@ -39,7 +39,7 @@ func TestAProgramThatIsStarvedOfProcessorTimeCanBeFrozen(t *testing.T) {
 		t.Cleanup(func() { _ = rival.Wait() })
 	}
 	part.Send("")
-	known.Race(t, "starved-node-sleeps-late", func(check known.T) {
+	known.Bug(t, "starved-node-sleeps-late", func(check known.T) {
 		for range 20 {
 			time.Sleep(200 * time.Millisecond) // in which it uses up its turn
 			frozen, err := capture.Freeze(t.Context(), part.Init, nil)

@@ -43,7 +43,7 @@ func recordAndReplay(t *testing.T, routePages, wakes int) {
 	costs, best := replay.Run(traces, "present", replay.Machines["quiet"]), replay.Run(traces, "hindsight", replay.Machines["quiet"])
 	require.Less(t, costs[wakes-1].First, costs[0].First/4, "the route is learned")
 	if wakes > 3 {
-		known.Race(t, "wake-target-missed", func(t known.T) {
+		known.Bug(t, "wake-target-missed", func(t known.T) {
 			require.InDelta(t, routePages, len(traces[2].Faults), float64(routePages)/10, "in its third wake")
 			require.Less(t, costs[2].First, costs[0].First/4, "by its third wake")
 		})

@@ -34,5 +34,5 @@ signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)
 print(any(libc.syncfs(folder) for _ in range(3000)))
 input()`)
 	s.Cycle()
-	known.Race(t, "held-sync-interrupted", func(t known.T) { require.Equal(t, "False", s.Ask("")) })
+	known.Bug(t, "held-sync-interrupted", func(t known.T) { require.Equal(t, "False", s.Ask("")) })
 }
