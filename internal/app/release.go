@@ -63,6 +63,12 @@ type Release struct {
 	// History is how long points are kept: zero for the default, or NoHistory.
 	History time.Duration `cbor:"120,keyasint,omitempty" json:"history_ns,omitempty" level:"5"`
 
+	// Schedulers are the libraries for timed work that its manifests name, and that keep it awake.
+	Schedulers []string `cbor:"230,keyasint,omitempty" json:"schedulers,omitempty" level:"7,optional"`
+	// SleepAnyway lets it sleep through work that the node cannot foresee. It is off because that work is then late or skipped.
+	// Turn it on if the work may wait, or the app asks for its own wakes: see journal/design/timed-work.md.
+	SleepAnyway bool `cbor:"231,keyasint,omitempty" json:"sleep_anyway,omitempty" level:"7"`
+
 	Idle   time.Duration `cbor:"10,keyasint" json:"idle_ns"`
 	Limits Limits        `cbor:"11,keyasint" json:"limits"`
 	// Ceiling holds the limits that the operator last gave, and zero for the others.

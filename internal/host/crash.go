@@ -131,7 +131,7 @@ func (in *Instance) discard(name app.Part, proc *process) {
 // revive boots an app that is down until it comes up, since its workers must not wait for a request. It does
 // not keep the stack awake, and leaves a later release to its deploy. The caller holds mu, under spawn's rules.
 func (in *Instance) revive(lastBoot time.Time) {
-	if len(in.release.Workers) == 0 {
+	if !in.release.RunsUnasked() {
 		return
 	}
 	p, version := in.parts[app.Web], in.release.Version

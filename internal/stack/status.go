@@ -154,6 +154,8 @@ func (s *session) describe(status *Status) {
 	wake := s.trace(instance)
 	status.LastWake = &wake
 	switch {
+	case status.Release.StaysAwake() && status.Parts[app.Web].State == app.Awake:
+		status.AwakeBecause = status.Release.WhyAwake()
 	case view.Inside > 0:
 		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", view.Inside)
 	case view.KeptAwake != "":

@@ -66,7 +66,7 @@ func workersAreSupervised(t *testing.T, c *harness.Cluster, name string) {
 	require.NotContains(t, log, "prompt")
 	require.Equal(t, 1, strings.Count(log, "[seed] seeded"))
 
-	c.Deploy(name, scribeFolder(t, "web: node web.js"+lines), "-e", "VERSION=two", "--idle", "2s")
+	c.Deploy(name, scribeFolder(t, "web: node web.js"+lines), "-e", "VERSION=two", "--idle", "2s", "--sleep-anyway")
 	awaitLog(c, name, "[worker] left one")
 	awaitLog(c, name, "[worker] counting for two")
 	awaitState(c, name, app.Asleep)

@@ -140,6 +140,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 			}
 			return events.Announce(client.Recording{CreatedUnix: next.Created.Unix(), Nonce: next.Nonce, IfRecorded: client.End{Version: next.Version, URL: a.url(call)}})
 		}
+		var planned app.Release // with what a lower level leaves out
 		deploy := func() (app.Release, error) {
 			return verb.Deploy(call.Context(), a.Stacks, call.id, func(current app.Release) (app.Release, error) {
 				begun, first = true, current.Version == 0
@@ -151,7 +152,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 					fmt.Fprintln(out, "Ignoring --node: it places only a new app.")
 				}
 				next, err := a.nextRelease(call, change, current, out)
-				letGo = a.Bundles.Hold(next.Bundle)
+				planned, letGo = next, a.Bundles.Hold(next.Bundle)
 				return next, err
 			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, MarkAfter: a.Archiver != nil, Out: out, Recording: announce})
 		}
@@ -166,6 +167,9 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		}
 		if err != nil && first {
 			a.undoCreate(call.Context(), call.id)
+		}
+		if state, unknown := a.Stacks.Peek(call.id); err == nil && unknown == nil {
+			explainAwake(planned, state.Level, out)
 		}
 		return client.End{Version: release.Version, URL: a.url(call)}, err
 	})
@@ -232,6 +236,9 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 			return next, err
 		}
 		next.Borrows = a.Bundles.Borrows(next.Bundle)
+	}
+	if next.Schedulers, err = a.findSchedulers(ctx, call.id, next); err != nil {
+		return next, err
 	}
 	if err := a.settleFolders(&next, current, change, out); err != nil {
 		return next, err

@@ -1,14 +1,14 @@
 package sandbox
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 )
 
 // Bounds on what PortOwners reads.
 const mostDescriptors, mostSocketTableBytes = 1024, 1 << 20
 
-// PortOwners returns, for the local port of each IPv4 TCP socket, the pids that have it open. It may miss some.
+// PortOwners returns, for the local port of each TCP socket, the pids that have it open. It may miss some.
 func (c *Cell) PortOwners() map[int][]int {
 	owners := map[int][]int{}
 	var ports map[string]int
@@ -37,11 +37,11 @@ func (c *Cell) PortOwners() map[int][]int {
 func (m Member) portsBySocket() map[string]int {
 	const local, inode = 1, 9
 	ports := map[string]int{}
-	for line := range strings.Lines(m.readUpTo("net/tcp", mostSocketTableBytes)) {
-		var address, port int
+	for line := range strings.Lines(m.readUpTo("net/tcp", mostSocketTableBytes) + m.readUpTo("net/tcp6", mostSocketTableBytes)) {
 		if fields := strings.Fields(line); len(fields) > inode {
-			if _, err := fmt.Sscanf(fields[local], "%x:%x", &address, &port); err == nil {
-				ports["socket:["+fields[inode]+"]"] = port
+			_, hex, _ := strings.Cut(fields[local], ":")
+			if port, err := strconv.ParseUint(hex, 16, 16); err == nil {
+				ports["socket:["+fields[inode]+"]"] = int(port)
 			}
 		}
 	}

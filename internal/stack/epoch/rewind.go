@@ -103,7 +103,7 @@ func (e *Epoch) saveForRewind(ctx context.Context, instance Instance, plan Rewin
 
 func (r Rewind) record(used []app.Part, now time.Time) ledger.Record {
 	seal := ledger.Seal{Used: used}
-	if len(r.Release.Workers) > 0 { // the node that would boot them may die first
+	if r.Release.RunsUnasked() { // the node that would boot them may die first
 		seal.WakeUnix = now.Unix()
 	}
 	return ledger.Record{

@@ -120,11 +120,11 @@ func (s State) CacheMustChange() bool {
 	return deployed && s.Level >= format.Five && release.WantsDurableCacheAfter(s.DurableCache) != s.DurableCache && (s.Open || s.HasImage(app.Cache))
 }
 
-// MayHaveUnseenJobs reports whether the cache may hold jobs for which no seal has named a wake.
+// MayHaveUnseenJobs reports whether the cache may hold jobs, or the app have timed work, for which no seal has named a wake.
 func (s State) MayHaveUnseenJobs() bool {
 	release, _ := s.Release()
 	isDurable := s.DurableCache || s.Level >= format.Five && release.WantsDurableCache() && !release.Untried // or is about to be, as in a fork
-	return s.Open && isDurable && !s.Unstarted && len(release.Workers) > 0
+	return s.Open && !s.Unstarted && (isDurable && len(release.Workers) > 0 || release.StaysAwake())
 }
 
 // Holds reports whether the owner of epoch may still write and answer.

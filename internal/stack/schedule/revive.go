@@ -21,7 +21,7 @@ const (
 	idlePatience  = 2 * time.Second
 )
 
-// Revive boots the stacks whose workers have died with their home, until ctx ends. They left no seal
+// Revive boots the stacks whose workers or schedulers have died with their home, until ctx ends. They left no seal
 // to name a wake, and their queued jobs must not wait for a visitor.
 func (s *Scheduler) Revive(ctx context.Context, isUp func(peer.ID) bool) {
 	var revives errgroup.Group

@@ -84,7 +84,7 @@ func (s *Scheduler) Set(id app.ID, release app.Release) {
 	if len(release.Schedules) > 0 {
 		s.byStack[id] = timetable{release.Version, release.Schedules}
 	}
-	if len(release.Workers) > 0 {
+	if release.RunsUnasked() {
 		s.withWorkers[id] = true
 	}
 }

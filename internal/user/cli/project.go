@@ -51,7 +51,7 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 	config := procfile.Config{
 		Idle: cmp.Or(flags.Idle, file.Idle), Memory: cmp.Or(flags.Memory, file.Memory), Disk: cmp.Or(flags.Disk, file.Disk),
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes), Overlap: cmp.Or(flags.Overlap, file.Overlap),
-		Redis: cmp.Or(flags.Redis, file.Redis), History: cmp.Or(flags.History, file.History),
+		Redis: cmp.Or(flags.Redis, file.Redis), History: cmp.Or(flags.History, file.History), SleepAnyway: cmp.Or(flags.SleepAnyway, file.SleepAnyway),
 		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
 		Runtime: cmp.Or(flags.Runtime, file.Runtime), Static: cmp.Or(flags.Static, file.Static), Dockerfile: cmp.Or(flags.Dockerfile, file.Dockerfile),
 		Hide:    slices.Concat(file.Hide, flags.Hide),
@@ -124,7 +124,7 @@ func (p project) workers() (workers []app.Worker) {
 // change returns the project's settings, checked before anything is uploaded.
 func (p project) change() (client.Change, error) {
 	c := p.config
-	change := client.Change{SetEnv: p.assigned, FileEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath, Overlap: c.Overlap, Redis: c.Redis}
+	change := client.Change{SetEnv: p.assigned, FileEnv: c.Env, CPUs: c.CPUs, Processes: c.Processes, HealthPath: c.HealthPath, Overlap: c.Overlap, Redis: c.Redis, SleepAnyway: c.SleepAnyway}
 	if c.Idle != nil {
 		change.Idle = &c.Idle.Duration
 	}

@@ -41,6 +41,7 @@ type Change struct {
 	HealthPath  *string         `json:"health_path,omitempty"`
 	History     *time.Duration  `json:"history_ns,omitempty"` // or app.NoHistory
 	Overlap     *bool           `json:"overlap,omitempty"`
+	SleepAnyway *bool           `json:"sleep_anyway,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
 	// Persist and Scratch name writable folders by their paths in the sandbox. The release's files must have a folder at each.
 	Persist *[]string `json:"persist,omitempty"`
@@ -246,6 +247,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		CPUs:        given(c.CPUs, r.Limits.CPUs),
 		Processes:   given(c.Processes, r.Limits.Processes),
 	}
+	r.SleepAnyway = given(c.SleepAnyway, r.SleepAnyway)
 	r.Overlap, r.History = given(c.Overlap, r.Overlap), given(c.History, r.History)
 	if r.Redis = given(c.Redis, r.Redis); r.Redis == app.RedisAuto {
 		r.Redis = ""

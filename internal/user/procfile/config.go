@@ -15,25 +15,26 @@ import (
 // Config is tidewell.toml, and with its other tags the same settings as flags of
 // deploy. A nil field was not given.
 type Config struct {
-	Idle       *Duration         `toml:"idle" placeholder:"5m" help:"Sleep after this long without work."`
-	Memory     *Size             `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
-	Disk       *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
-	History    *Retention        `toml:"history" placeholder:"7d" help:"Keep points to rewind to for this long; 'none' drops them all."`
-	CPUs       *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
-	Processes  *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
-	Redis      *string           `toml:"redis" placeholder:"MODE" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
-	HealthPath *string           `toml:"health_path" placeholder:"PATH" help:"Path at which the app says that it is well. Monitors call /.well-known/tidewell/health."`
-	Overlap    *bool             `toml:"overlap" help:"Let a new version boot beside the old one even though /data has files, which both can then change."`
-	Cron       []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
-	Persist    []string          `toml:"persist" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, and keep its files on the volume. Repeat for more; 'none' removes the others."`
-	Scratch    []string          `toml:"scratch" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, whose files last until its next boot. Repeat for more; 'none' removes the others."`
-	Build      string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
-	Runtime    string            `toml:"runtime" placeholder:"NAME[@VERSION]" help:"Build as node, python, ruby or go, whatever is detected; 'none' deploys the folder as it is."`
-	Static     string            `toml:"static" placeholder:"FOLDER" help:"Serve this folder, after any build, as a static site."`
-	Dockerfile string            `toml:"dockerfile" placeholder:"FILE" help:"Build this file with your Docker or Podman, and deploy the image."`
-	Exclude    []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
-	Hide       []string          `toml:"hide" placeholder:"FOLDER" help:"Do without what the image has in /data or /tmp."`
-	Env        map[string]string `toml:"env" kong:"-"`
+	Idle        *Duration         `toml:"idle" placeholder:"5m" help:"Sleep after this long without work."`
+	SleepAnyway *bool             `toml:"sleep_anyway" help:"Sleep even though a scheduler's or a worker's jobs are then late or skipped."`
+	Memory      *Size             `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
+	Disk        *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
+	History     *Retention        `toml:"history" placeholder:"7d" help:"Keep points to rewind to for this long; 'none' drops them all."`
+	CPUs        *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
+	Processes   *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
+	Redis       *string           `toml:"redis" placeholder:"MODE" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
+	HealthPath  *string           `toml:"health_path" placeholder:"PATH" help:"Path at which the app says that it is well. Monitors call /.well-known/tidewell/health."`
+	Overlap     *bool             `toml:"overlap" help:"Let a new version boot beside the old one even though /data has files, which both can then change."`
+	Cron        []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
+	Persist     []string          `toml:"persist" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, and keep its files on the volume. Repeat for more; 'none' removes the others."`
+	Scratch     []string          `toml:"scratch" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, whose files last until its next boot. Repeat for more; 'none' removes the others."`
+	Build       string            `toml:"build" placeholder:"COMMAND" help:"Run this in the sandbox on the uploaded folder, and deploy the result."`
+	Runtime     string            `toml:"runtime" placeholder:"NAME[@VERSION]" help:"Build as node, python, ruby or go, whatever is detected; 'none' deploys the folder as it is."`
+	Static      string            `toml:"static" placeholder:"FOLDER" help:"Serve this folder, after any build, as a static site."`
+	Dockerfile  string            `toml:"dockerfile" placeholder:"FILE" help:"Build this file with your Docker or Podman, and deploy the image."`
+	Exclude     []string          `toml:"exclude" sep:"none" placeholder:"PATTERN" help:"Leave out files that match this .gitignore-style pattern."`
+	Hide        []string          `toml:"hide" placeholder:"FOLDER" help:"Do without what the image has in /data or /tmp."`
+	Env         map[string]string `toml:"env" kong:"-"`
 }
 
 // ParseConfig reads tidewell.toml.
@@ -46,7 +47,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, memory, disk, history, cpus, processes, redis, health_path, overlap, cron, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, sleep_anyway, memory, disk, history, cpus, processes, redis, health_path, overlap, cron, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+
+	"tidewell/internal/app"
+	"tidewell/internal/app/schedulers"
+	"tidewell/internal/format"
+)
+
+// findSchedulers looks at every new release, so that a restart or a rollback also serves files that an earlier Tidewell took.
+func (a *API) findSchedulers(ctx context.Context, id app.ID, r app.Release) ([]string, error) {
+	if r.Static != "" {
+		return nil, nil
+	}
+	dir, err := a.Bundles.Ensure(ctx, r.Bundle, a.Stacks.Replicas(id))
+	if err != nil {
+		return nil, err
+	}
+	files, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer files.Close()
+	folder := "."
+	if r.OwnRoot {
+		folder = path.Join(folder, path.Clean("/"+r.WorkDir))
+	}
+	return schedulers.In(files.FS(), folder, len(r.WithOff().Workers) > 0), nil
+}
+
+// explainAwake tells the user of a release that was recorded at that level what keeps it from sleeping.
+func explainAwake(r app.Release, level format.Level, out io.Writer) {
+	switch {
+	case r.StaysAwake() && level < format.Seven:
+		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` keeps it awake.\n", r.Schedulers[0])
+	case r.StaysAwake():
+		fmt.Fprintf(out, "The app stays awake, since %s.\n", r.WhyAwake())
+	case len(r.Workers) > 0 && !r.SleepAnyway:
+		fmt.Fprintf(out, "The app stays awake for any worker but Sidekiq's and BullMQ's, since the node cannot tell when its work is due: %s.\n", app.SleepAnywayAdvice)
+	}
+}
