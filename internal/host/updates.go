@@ -56,12 +56,20 @@ func (h *Host) KeepModules() (byServer map[string]kept.Digest) {
 }
 
 // pinModules shows a PostgreSQL, whichever its version, a copy of the installed modules, which an update cannot change under it.
-// A node that is short of disk has no copy, and runs it on the installed ones.
+// A node that is short of disk has no copy, and holds the installed ones open instead.
 func (p *process) pinModules() {
 	h := p.in.host
 	for server, digest := range h.KeepModules() {
 		if err := (postgresModules{h.kept, func() *process { return p }}).Show(server, digest); err != nil {
 			h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "error", err)
+			delete(p.modules, server)
+		}
+	}
+	for _, server := range h.opts.Programs.PostgresServers() {
+		if _, isShown := p.modules[server]; !isShown && service.PostgresModules(server) != "" {
+			if err := p.cell.Hold(service.PostgresModules(server), "*.so"); err != nil {
+				h.opts.Logger.Debug("PostgreSQL's modules are not all held", "stack", p.in.spec.ID, "error", err)
+			}
 		}
 	}
 }

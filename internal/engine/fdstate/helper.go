@@ -2,6 +2,7 @@ package fdstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -33,6 +34,7 @@ type helperRequest struct {
 	Examine  []volumeFile
 	Flocked  []string // links in /proc
 	Sockets  []string // the same
+	Lockers  []locker
 }
 
 type helperReply struct {
@@ -89,6 +91,10 @@ func runHelper() {
 		reply.Paths, err = findSockets(request.PID, request.UID, request.Sockets)
 	case request.Flocked != nil:
 		reply.Flocks, err = findFlocks(request.Flocked)
+	case request.Lockers != nil:
+		for _, l := range request.Lockers {
+			err = cmp.Or(err, l.checkAlone())
+		}
 	case request.Find != nil:
 		reply.Paths, err = findInodes(request.PID, request.UID, request.Find)
 	default:

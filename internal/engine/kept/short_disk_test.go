@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/known"
 )
 
 func keepLibrariesOnDiskOf(t *testing.T, size string) error {
@@ -22,6 +20,5 @@ func keepLibrariesOnDiskOf(t *testing.T, size string) error {
 
 func TestLibrariesAreKeptOnAShortDisk(t *testing.T) {
 	require.NoError(t, keepLibrariesOnDiskOf(t, "200m"))
-	err := keepLibrariesOnDiskOf(t, "100m")
-	known.Bug(t, "updates-beside-awake-stacks", func(t known.T) { require.NoError(t, err) })
+	require.Error(t, keepLibrariesOnDiskOf(t, "100m"), "the reserve stays, and the database holds the installed ones")
 }
