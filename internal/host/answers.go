@@ -1,7 +1,6 @@
 package host
 
 import (
-	"tidewell/internal/app"
 	"tidewell/internal/host/link"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -12,20 +11,14 @@ import (
 func (in *Instance) serversOweAnswer(links *link.Table) bool {
 	for name := range serverPorts {
 		// A caller passes through these in order.
-		if links.IsCalled(name) || !links.Holds(name) && in.isStarting(name) {
+		if links.IsCalled(name) || !links.Holds(name) && in.parts[name].state().isAwaited() {
 			return true
 		}
-		if server := in.running()[name]; server != nil && server.isAtWork() {
+		if server := in.parts[name].current(); server != nil && server.isAtWork() {
 			return true
 		}
 	}
 	return false
-}
-
-func (in *Instance) isStarting(name app.Part) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.parts[name].start != nil
 }
 
 func (p *process) isAtWork() bool {

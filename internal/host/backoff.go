@@ -54,15 +54,15 @@ func isFaultOf(name app.Part, err error) bool {
 	return ok && failed.source == string(name)
 }
 
-// noteFailedStart needs mu. Only the app's own failures make a pause, but a damaged release can fail a start earlier too.
-func (in *Instance) noteFailedStart(name app.Part, err error) {
-	if name != app.Web || errors.Is(err, pace.ErrBusy) {
-		return
+// noteFailure makes a pause only for the app's own failures, but a damaged release can fail a start earlier too.
+func (a *appPart) noteFailure(err error) {
+	if !errors.Is(err, pace.ErrBusy) {
+		if isFaultOf(app.Web, err) {
+			a.backOff.fail(err, time.Now())
+		}
+		a.in.host.reportFailedBoot(a.in.spec.ID, a.in.release)
 	}
-	if isFaultOf(app.Web, err) {
-		in.parts[name].backOff.fail(err, time.Now())
-	}
-	in.host.reportFailedBoot(in.spec.ID, in.release)
+	a.revive(a.status.Asked)
 }
 
 func (h *Host) reportFailedBoot(id app.ID, release app.Release) {
@@ -71,16 +71,16 @@ func (h *Host) reportFailedBoot(id app.ID, release app.Release) {
 	}
 }
 
-func (in *Instance) checkFiles(ctx context.Context) {
-	in.mu.Lock()
-	release := in.release
-	in.mu.Unlock()
-	in.checkFilesOf(ctx, release)
+func (a *appPart) checkFiles(ctx context.Context) {
+	a.in.mu.Lock()
+	release := a.in.release
+	a.in.mu.Unlock()
+	a.checkFilesOf(ctx, release)
 }
 
-func (in *Instance) checkFilesOf(ctx context.Context, release app.Release) {
-	if check := in.host.opts.CheckFiles; check != nil {
-		check(ctx, in.spec.ID, release)
+func (a *appPart) checkFilesOf(ctx context.Context, release app.Release) {
+	if check := a.in.host.opts.CheckFiles; check != nil {
+		check(ctx, a.in.spec.ID, release)
 	}
 }
 
@@ -93,14 +93,14 @@ func (h *Host) Mended(bundle string) {
 		in.mu.Unlock()
 		if runsIt {
 			_ = in.refreshFiles() // the next boot tries again
-			in.endBackOff()
+			in.web.endBackOff()
 		}
 	}
 }
 
 // endBackOff follows whatever may have mended the app.
-func (in *Instance) endBackOff() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.parts[app.Web].backOff = backOff{}
+func (a *appPart) endBackOff() {
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	a.backOff = backOff{}
 }

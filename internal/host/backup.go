@@ -15,7 +15,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/host/pgdump"
 	"tidewell/internal/host/service"
-	"tidewell/internal/wait"
 )
 
 // ErrReplaced means that the two halves of a backup would be from different sides of a restore or a rewind.
@@ -37,10 +36,10 @@ func (in *Instance) WhilePaused(ctx context.Context, cluster string, snapshot fu
 			return cmp.Or(err, ErrReplaced)
 		}
 	}
-	defer in.putOffSurveys()()
+	defer in.traffic.putOffSurveys()()
 	in.sleepMu.Lock()
 	defer in.sleepMu.Unlock()
-	if proc := in.running()[app.Web]; proc != nil {
+	if proc := in.web.current(); proc != nil {
 		switch err := proc.freeze(g.ctx); {
 		case isUnsupported(err) || err != nil && proc.leaving(): // the snapshot is what a power cut would leave
 			in.log.Printf("the app runs on during its backup: %v", err)
@@ -116,7 +115,7 @@ func (in *Instance) withConnections(ctx context.Context, notes io.Writer, work f
 	if err := in.backupStep(ctx, app.DB, nil, nil, "reserve_connections"); err != nil {
 		return err
 	}
-	if err := in.restartDatabase(ctx, "it was restarted with more connections"); err != nil {
+	if err := in.db.restart(ctx, "it was restarted with more connections"); err != nil {
 		return err
 	}
 	return work()
@@ -181,7 +180,7 @@ func (in *Instance) prepareDump(ctx context.Context, notes io.Writer) error {
 	if err := in.backupStep(ctx, app.DB, nil, nil, "prepare_dump", locks); err != nil {
 		return err
 	}
-	return in.restartDatabase(ctx, "it was restarted for a backup")
+	return in.db.restart(ctx, "it was restarted for a backup")
 }
 
 // backupStep runs a step of a backup or a restore, with a part's volume if one is named. The caller is a guest or a start.
@@ -220,19 +219,3 @@ func (b *headBuffer) Write(p []byte) (int, error) {
 }
 
 func (b *headBuffer) String() string { return strings.TrimSpace(string(*b)) }
-
-func (in *Instance) restartDatabase(ctx context.Context, note string) error {
-	proc, err := in.ensure(ctx, app.DB)
-	if isFaultOf(app.DB, err) { // that boot may have begun before the change
-		return in.Ensure(ctx, app.DB)
-	} else if err != nil {
-		return err
-	}
-	in.sleepMu.Lock() // stops must not overlap
-	proc.stop(note)
-	in.sleepMu.Unlock()
-	if err := wait.On(ctx, proc.gone); err != nil {
-		return err
-	}
-	return in.Ensure(ctx, app.DB)
-}

@@ -118,7 +118,7 @@ func TestARestoreReplacesADatabaseThatDoesNotStart(t *testing.T) {
 	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(filepath.Join(s.volume[app.DB], "pg", "PG_VERSION"), 0))
-	require.Error(t, s.restartDatabase(s.context(), "it is damaged"))
+	require.Error(t, s.db.restart(s.context(), "it is damaged"))
 
 	require.ErrorContains(t, s.LoadBackup(s.context(), backupOf(strings.NewReader("SELECT 1;"), 0, io.Discard)), "nothing was changed")
 	require.ErrorContains(t, s.Ensure(s.context(), app.DB), "before it listened", "the old one is still there")

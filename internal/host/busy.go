@@ -8,7 +8,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
-	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
 
@@ -34,7 +33,7 @@ func (in *Instance) Busy(ctx context.Context) string {
 	if len(running) == 0 {
 		return ""
 	}
-	defer in.putOffSurveys()() // they run on the parts' CPU time
+	defer in.traffic.putOffSurveys()() // they run on the parts' CPU time
 	samples := []activity{observe(running)}
 	for range busySamples {
 		select {
@@ -70,7 +69,7 @@ func (in *Instance) Blockages() (found []sandbox.Blockage) {
 			continue
 		}
 		for _, blockage := range running[name].cell.Blockages() {
-			if name != app.Web {
+			if !running[name].isOfApp() {
 				blockage.Store = string(name)
 			}
 			found = append(found, blockage)
@@ -86,7 +85,7 @@ func (in *Instance) busyStarting() string {
 		return "a deploy or a one-off command is running"
 	}
 	for name, p := range in.parts {
-		if p.start != nil {
+		if p.isAwaited() {
 			return fmt.Sprintf("%s is starting", name)
 		}
 	}
@@ -106,24 +105,9 @@ type activity struct {
 func observe(running map[app.Part]*process) activity {
 	a := activity{at: time.Now(), cpu: map[app.Part]time.Duration{}}
 	for name, proc := range running {
-		if name == app.DB {
-			a.addDatabase(proc.cell)
-		} else {
-			a.cpu[name] = proc.cell.CPU()
-		}
+		proc.in.parts[name].kind.observe(proc, &a)
 	}
 	return a
-}
-
-// addDatabase counts sessions that have ended too, as the first process inherits their counts.
-func (a *activity) addDatabase(cell *sandbox.Cell) {
-	for member := range cell.Members() {
-		if title := member.Title(); !service.IsHousekeeper(title) {
-			a.inTransaction = a.inTransaction || service.ParseSession(title) == service.InTransaction
-			a.cpu[app.DB] += member.CPU()
-			a.dbWrittenBytes += member.WrittenBytes()
-		}
-	}
 }
 
 // judge takes the stack's quota of processors, or zero.

@@ -22,65 +22,46 @@ type cacheMode struct {
 	obstacle error
 }
 
-func (in *Instance) changeCache(change func(*cacheMode)) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	change(&in.cache)
+func (c *redisPart) changeMode(change func(*cacheMode)) {
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	change(&c.mode)
 }
 
-func (in *Instance) recordCache(durable bool) error {
-	if err := in.spec.RecordCache(durable); err != nil {
+func (c *redisPart) record(durable bool) error {
+	if err := c.in.spec.RecordCache(durable); err != nil {
 		return fmt.Errorf("record whether it is durable: %w", err)
 	}
-	in.changeCache(func(mode *cacheMode) { mode.durable = durable })
+	c.changeMode(func(mode *cacheMode) { mode.durable = durable })
 	return nil
 }
 
-// needsDurableCache must follow a Spend.
-func (in *Instance) needsDurableCache(release app.Release, isDurable bool) bool {
-	return release.WantsDurableCacheAfter(isDurable) && in.spec.HasCacheVolume != nil && in.spec.HasCacheVolume()
+// mustBeDurable must follow a Spend.
+func (c *redisPart) mustBeDurable(release app.Release, isDurable bool) bool {
+	return release.WantsDurableCacheAfter(isDurable) && c.in.spec.HasCacheVolume != nil && c.in.spec.HasCacheVolume()
 }
 
-// cacheDurability returns whether the cache is durable, and whether its next boot is to be. It must follow a Spend.
-func (in *Instance) cacheDurability() (is, wanted bool) {
-	in.mu.Lock()
-	mode, release := in.cache, in.release
-	in.mu.Unlock()
-	return mode.durable, mode.obstacle == nil && (mode.forCandidate || in.needsDurableCache(release, mode.durable))
+// durability returns whether the cache is durable, and whether its next boot is to be. It must follow a Spend.
+func (c *redisPart) durability() (is, wanted bool) {
+	c.in.mu.Lock()
+	mode, release := c.mode, c.in.release
+	c.in.mu.Unlock()
+	return mode.durable, mode.obstacle == nil && (mode.forCandidate || c.mustBeDurable(release, mode.durable))
 }
 
-// keepCacheVolatile calls off a change to durable, and reports whether one was due.
-func (in *Instance) keepCacheVolatile(why error) bool {
-	if is, wanted := in.cacheDurability(); is || !wanted {
+// keepVolatile calls off a change to durable, and reports whether one was due.
+func (c *redisPart) keepVolatile(why error) bool {
+	if is, wanted := c.durability(); is || !wanted {
 		return false
 	}
 	why = fmt.Errorf("%s stays volatile, which `deploy --redis volatile` accepts: %w", app.Cache, why)
-	in.log.Printf("%v", why)
-	in.changeCache(func(mode *cacheMode) { mode.obstacle = why })
+	c.in.log.Printf("%v", why)
+	c.changeMode(func(mode *cacheMode) { mode.obstacle = why })
 	return true
 }
 
-// bootFromKeys boots the cache from what its clean stop has left. It stays volatile if only that keeps them.
-func (s *start) bootFromKeys(ctx context.Context) (proc *process, err error) {
-	boot := func() (err error) {
-		proc, err = s.boot(ctx)
-		return err
-	}
-	err = persist(ctx, boot)
-	if err != nil && ctx.Err() == nil && s.in.keepCacheVolatile(fmt.Errorf("its append-only file could not be made, perhaps for lack of disk: %w", err)) {
-		s.in.emptyCacheVolume(ctx)
-		err = persist(ctx, boot)
-	}
-	if err == nil || ctx.Err() != nil {
-		return proc, err
-	}
-	s.giveUpData(err) // it is damaged, or a later Redis has written it
-	s.in.changeCache(func(mode *cacheMode) { mode.obstacle = nil })
-	return s.boot(ctx)
-}
-
-func (in *Instance) cacheProgram(was, durable bool) program {
-	programs, password := in.host.opts.Programs, in.readerPassword()
+func (c *redisPart) programFor(was, durable bool) program {
+	programs, password := c.in.host.opts.Programs, c.in.readerPassword()
 	p := program{source: string(app.Cache), volume: app.Cache, durable: durable}
 	switch {
 	case was && durable:
@@ -95,15 +76,15 @@ func (in *Instance) cacheProgram(was, durable bool) program {
 	return p
 }
 
-// cacheToBoot returns what the cache's next boot runs.
-func (in *Instance) cacheToBoot() (_ program, err error) {
-	in.mu.Lock()
-	mode := in.cache
-	in.mu.Unlock()
+// programToBoot returns what the cache's next boot runs.
+func (c *redisPart) programToBoot() (_ program, err error) {
+	c.in.mu.Lock()
+	mode := c.mode
+	c.in.mu.Unlock()
 	if mode.durable && mode.forsaken {
-		err = in.recordCache(false)
+		err = c.record(false)
 	}
-	return in.cacheProgram(in.cacheDurability()), err
+	return c.programFor(c.durability()), err
 }
 
 // settleCache comes between the boot of a cache and its first caller.
@@ -120,52 +101,52 @@ func (p *process) settleCache(ctx context.Context) error {
 			return err
 		}
 	}
-	if was, _ := in.cacheDurability(); was == p.durable {
+	if was, _ := in.cache.durability(); was == p.durable {
 		return nil
 	}
-	if err := in.recordCache(p.durable); err != nil {
+	if err := in.cache.record(p.durable); err != nil {
 		return err
 	}
 	if !p.durable {
-		in.emptyCacheVolume(ctx)
+		in.cache.emptyVolume(ctx)
 	}
 	return nil
 }
 
-// fitCache restarts the cache, with its keys, if it is to become durable or to cease to be.
+// fit restarts the cache, with its keys, if it is to become durable or to cease to be.
 // The app must not run, as it would lose its connections. Its old versions are waited for.
-func (in *Instance) fitCache(ctx context.Context) error {
+func (c *redisPart) fit(ctx context.Context) error {
 	select {
-	case in.fitting <- struct{}{}: // stops of one process must not overlap
-		defer func() { <-in.fitting }()
+	case c.fitting <- struct{}{}: // stops of one process must not overlap
+		defer func() { <-c.fitting }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 	for {
-		if is, wanted := in.cacheDurability(); is == wanted {
+		if is, wanted := c.durability(); is == wanted {
 			return nil
 		}
-		if err := in.awaitOldVersions(ctx, 0); err != nil {
+		if err := c.in.web.awaitOldVersions(ctx, 0); err != nil {
 			return err
 		}
-		proc, err := in.ensure(ctx, app.Cache)
+		proc, err := c.ensure(ctx)
 		if err != nil {
 			return err
 		}
-		switch _, wanted := in.cacheDurability(); {
+		switch _, wanted := c.durability(); {
 		case wanted == proc.durable:
 		case !wanted:
 			proc.stop("it was restarted to become volatile")
 		default:
 			if err := proc.checkRestartKeepsKeys(ctx); err != nil {
-				in.keepCacheVolatile(err)
+				c.keepVolatile(err)
 				continue
 			}
 			proc.restart("it was restarted to become durable")
-			if err := in.wait(ctx, proc.gone); err != nil {
+			if err := c.in.wait(ctx, proc.gone); err != nil {
 				return err
 			} else if proc.lostData { // no deploy may pass over that
-				in.keepCacheVolatile(errors.New("it did not save its keys when it was stopped, and they are lost"))
+				c.keepVolatile(errors.New("it did not save its keys when it was stopped, and they are lost"))
 			}
 		}
 	}
@@ -176,17 +157,17 @@ func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason stri
 	in := c.in
 	if !queuesJobs(c.release) {
 		return nil
-	} else if !in.needsDurableCache(c.release, false) {
+	} else if !in.cache.mustBeDurable(c.release, false) {
 		return in.Ensure(ctx, app.Cache)
 	}
-	if is, _ := in.cacheDurability(); !is {
+	if is, _ := in.cache.durability(); !is {
 		if err := stopFirst("Redis restarts with its keys to become durable, so the current version"); err != nil {
 			return err
 		}
 	}
-	in.changeCache(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
-	err := in.fitCache(ctx)
+	in.cache.changeMode(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
+	err := in.cache.fit(ctx)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return cmp.Or(err, in.cache.obstacle)
+	return cmp.Or(err, in.cache.mode.obstacle)
 }

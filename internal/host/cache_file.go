@@ -19,25 +19,25 @@ import (
 // ErrCacheFile says that Redis has refused what the file on its volume holds.
 var ErrCacheFile = errors.New("its append-only file is kept, and the app moves to each replica that has yet to try it; if the log names an unknown command or format, install a later Redis; `deploy --redis volatile` gives the file up")
 
-// bootCache is bootInTurn for a cache that has its volume.
-func (in *Instance) bootCache(ctx context.Context, p *process) error {
-	loads, _ := in.cacheDurability()
+// bootOnVolume is bootInTurn for a cache that has its volume.
+func (c *redisPart) bootOnVolume(ctx context.Context, p *process) error {
+	loads, _ := c.durability()
 	if loads {
-		if err := in.mendCacheFile(ctx); err != nil {
+		if err := c.mendFile(ctx); err != nil {
 			return err
 		}
 	}
 	var words service.RedisLastWords
 	p.output.setEcho(&words)
 	defer p.output.stopEcho()
-	err := in.bootInTurn(ctx, p)
+	err := p.bootInTurn(ctx)
 	if err == nil {
 		return p.settleCache(ctx)
 	}
 	if loads && wait.Closed(p.cell.Init.Done()) {
 		if p.close(); words.RefuseFile() { // a close waits for the output
-			if tell := in.host.opts.CacheRefused; tell != nil {
-				go tell(in.spec.ID)
+			if tell := c.in.host.opts.CacheRefused; tell != nil {
+				go tell(c.in.spec.ID)
 			}
 			return fmt.Errorf("%w; %w", err, ErrCacheFile)
 		}
@@ -45,18 +45,18 @@ func (in *Instance) bootCache(ctx context.Context, p *process) error {
 	return err
 }
 
-func (in *Instance) mendCacheFile(ctx context.Context) error {
+func (c *redisPart) mendFile(ctx context.Context) error {
 	if failpoint.Removed(failpoint.Mend) {
 		return nil
 	}
-	path, err := in.spec.Volume(ctx, app.Cache, in.uid)
+	path, err := c.in.spec.Volume(ctx, app.Cache, c.in.uid)
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)
 	}
-	defer in.unlimitCache()()
+	defer c.unlimit()()
 	var notice strings.Builder
 	if err = cacheMending.Run(ctx, path, &notice); notice.Len() > 0 {
-		in.log.Printf("%s", notice.String())
+		c.in.log.Printf("%s", notice.String())
 	}
 	return err
 }
@@ -74,43 +74,36 @@ var cacheMending = apart.Register("tidewell-mend-cache", func(path string, notic
 	return err
 })
 
-func (in *Instance) unlimitCache() (limit func()) {
-	if in.spec.Unlimit == nil {
-		return func() {}
-	}
-	return in.spec.Unlimit(app.Cache)
-}
-
-func (in *Instance) tendCacheVolume(ctx context.Context, command service.Service) error {
-	status, err := in.runGuest(ctx, program{Service: command, source: string(app.Cache), volume: app.Cache}, nil, nil, nil)
+func (c *redisPart) tendVolume(ctx context.Context, command service.Service) error {
+	status, err := c.in.runGuest(ctx, program{Service: command, source: string(app.Cache), volume: app.Cache}, nil, nil, nil)
 	if err == nil && status != 0 {
 		return fmt.Errorf("its command exited with status %d", status)
 	}
 	return err
 }
 
-// emptyCacheVolume is only for the room: the log sees to it that no boot loads a stale file.
-func (in *Instance) emptyCacheVolume(ctx context.Context) {
-	_ = in.tendCacheVolume(ctx, service.RedisFileRemover())
+// emptyVolume is only for the room: the log sees to it that no boot loads a stale file.
+func (c *redisPart) emptyVolume(ctx context.Context) {
+	_ = c.tendVolume(ctx, service.RedisFileRemover())
 }
 
-// giveUpBrokenCache is the way out for a file that Redis refuses. Only a release that asks for a volatile cache takes it.
-func (in *Instance) giveUpBrokenCache(ctx context.Context, next app.Release) error {
-	if next.Redis != app.RedisVolatile || !errors.Is(in.Ensure(ctx, app.Cache), ErrCacheFile) {
+// giveUpBrokenFile is the way out for a file that Redis refuses. Only a release that asks for a volatile cache takes it.
+func (c *redisPart) giveUpBrokenFile(ctx context.Context, next app.Release) error {
+	if next.Redis != app.RedisVolatile || !errors.Is(c.in.Ensure(ctx, app.Cache), ErrCacheFile) {
 		return nil
 	}
-	g, err := in.addGuest(ctx)
+	g, err := c.in.addGuest(ctx)
 	if err != nil {
 		return err
 	}
 	defer g.leave()
-	defer in.unlimitCache()()
-	if err := in.tendCacheVolume(g.ctx, service.RedisFileKeeper()); err != nil {
+	defer c.unlimit()()
+	if err := c.tendVolume(g.ctx, service.RedisFileKeeper()); err != nil {
 		return fmt.Errorf("keep the file of %s aside: %w", app.Cache, err)
 	}
-	in.log.Printf("%s starts empty, as the release asks for a volatile one and its file does not load; the file is kept aside", app.Cache)
-	in.changeCache(func(mode *cacheMode) { mode.forsaken = true })
-	defer in.changeCache(func(mode *cacheMode) { mode.forsaken = false })
-	_ = in.Ensure(ctx, app.Cache) // it may only join a boot that began before
-	return in.Ensure(ctx, app.Cache)
+	c.in.log.Printf("%s starts empty, as the release asks for a volatile one and its file does not load; the file is kept aside", app.Cache)
+	c.changeMode(func(mode *cacheMode) { mode.forsaken = true })
+	defer c.changeMode(func(mode *cacheMode) { mode.forsaken = false })
+	_ = c.in.Ensure(ctx, app.Cache) // it may only join a boot that began before
+	return c.in.Ensure(ctx, app.Cache)
 }

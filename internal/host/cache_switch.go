@@ -13,7 +13,7 @@ func (in *Instance) SetReleaseAndCache(ctx context.Context, release app.Release,
 	network, err := in.network()
 	if err != nil {
 		return err
-	} else if err := in.giveUpBrokenCache(ctx, release); err != nil {
+	} else if err := in.cache.giveUpBrokenFile(ctx, release); err != nil {
 		return err
 	}
 	g, err := in.addGuest(ctx)
@@ -34,7 +34,7 @@ func (in *Instance) SetReleaseAndCache(ctx context.Context, release app.Release,
 	}
 	if c.standIn == nil {
 		in.SetRelease(release, bundleDir)
-		in.closeIdle()
+		in.web.closeIdle()
 		return nil
 	}
 	in.mu.Lock()
@@ -51,5 +51,5 @@ func (in *Instance) FitCache(ctx context.Context) error {
 		return err
 	}
 	defer g.leave()
-	return g.blame(in.fitCache(g.ctx))
+	return g.blame(in.cache.fit(g.ctx))
 }

@@ -121,7 +121,7 @@ func TestACacheThatCannotLoadItsKeysStartsEmptyAndSaysSo(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	fromALaterRedis := strings.NewReader("REDIS9999\xff")
-	ref, err := image.WriteStream(s.context(), s.host.ImageDir(s.spec.ID, app.Cache), fromALaterRedis, s.imageOptions(app.Cache))
+	ref, err := image.WriteStream(s.context(), s.host.ImageDir(s.spec.ID, app.Cache), fromALaterRedis, s.cache.imageOptions())
 	require.NoError(t, err)
 	s.spec.Sealed.Parts = map[app.Part]SealedPart{app.Cache: {Image: ref, DataOnly: true, Note: "it was stopped cleanly"}}
 	s.restart()

@@ -7,7 +7,6 @@ import (
 	"net"
 	"time"
 
-	"tidewell/internal/app"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
 )
@@ -26,7 +25,7 @@ const (
 // FlushCommits has a running database write those that it has confirmed. If it cannot be told to, it gets the time to do so itself.
 // A freeze that follows at once flushes those that came in between.
 func (in *Instance) FlushCommits(ctx context.Context) {
-	if p := in.running()[app.DB]; p != nil {
+	if p := in.db.current(); p != nil {
 		flushCommits(ctx, pointPatience, p.dialUnlessFrozen)
 		in.mu.Lock()
 		defer in.mu.Unlock()
@@ -36,11 +35,11 @@ func (in *Instance) FlushCommits(ctx context.Context) {
 
 // mayHaveUnflushed is asked once the app is frozen, as its own timers may commit without a request.
 // That spares the sleep of an idle app a session, and the pages that it would touch.
-func (in *Instance) mayHaveUnflushed(db *process) bool {
-	in.mu.Lock()
-	web := in.parts[app.Web].running
-	used := web != nil && len(web.Workers) > 0 || in.traffic.open > 0 || time.Since(in.traffic.lastServed) < recentWithin
-	in.mu.Unlock()
+func (d *postgresPart) mayHaveUnflushed(db *process) bool {
+	d.in.mu.Lock()
+	web := d.in.web.process
+	used := web != nil && len(web.Workers) > 0 || d.in.traffic.open > 0 || time.Since(d.in.traffic.lastServed) < recentWithin
+	d.in.mu.Unlock()
 	return used || !db.net.box.WasSilent(db.Port, recentWithin)
 }
 

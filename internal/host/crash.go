@@ -34,36 +34,36 @@ func (p *process) isOutlived() bool {
 	return wait.Closed(p.cell.Init.Ended()) && !wait.Closed(p.cell.Init.Dying()) && p.stopNote.Load() == nil
 }
 
-// retireOutlived makes way for the next boot if a version's server has ended. It does nothing to any other process.
-func (in *Instance) retireOutlived(proc *process) {
+// afterMainEnds makes way for the next boot if a version's server has ended. It does nothing to any other process.
+func (a *appPart) afterMainEnds(proc *process) {
 	if !proc.isOutlived() {
 		return
 	}
 	proc.outlived.Store(true)
-	_, contested := in.contestedPort(proc.net, 0)
-	if in.lockAwake(in.ctx) != nil {
+	_, contested := a.contestedPort(proc.net, 0)
+	if a.in.lockAwake(a.in.ctx) != nil {
 		return
 	}
-	defer in.closeIdle()
-	defer in.mu.Unlock()
-	p := in.parts[app.Web]
-	if p.running != proc {
+	defer a.closeIdle()
+	defer a.in.mu.Unlock()
+	if a.process != proc {
 		wait.Notify(proc.hurried)
 		return
 	}
-	in.unseat(proc.net, 0)
+	a.unseat(proc.net, 0)
 	if contested {
-		p.predecessor = proc.gone
+		a.predecessor = proc.gone
 	}
 	fate := proc.fate()
-	p.sealed.Note, p.status.Note = fate, fate
-	in.log.Printf("%s is stopped: %s", app.Web, fate)
-	in.noteCrash(fate)
+	a.explain(fate)
+	a.status.Note = fate
+	a.in.log.Printf("%s is stopped: %s", app.Web, fate)
+	a.noteCrash(fate)
 }
 
 // countOutlived counts the old versions that run on without their server. The caller holds mu.
-func (in *Instance) countOutlived() (count int) {
-	for _, old := range in.oldVersions() {
+func (a *appPart) countOutlived() (count int) {
+	for _, old := range a.oldVersions() {
 		if wait.Closed(old.cell.Init.Ended()) && !wait.Closed(old.cell.Init.Done()) {
 			count++
 		}
@@ -73,11 +73,11 @@ func (in *Instance) countOutlived() (count int) {
 
 // awaitFewOutlived comes before a boot. A version whose workers never began leaves at once,
 // so this takes long only if the server itself starts what runs the jobs.
-func (in *Instance) awaitFewOutlived(ctx context.Context) error {
+func (a *appPart) awaitFewOutlived(ctx context.Context) error {
 	for {
-		in.mu.Lock()
-		count := in.countOutlived()
-		if in.mu.Unlock(); count <= maxOutlived {
+		a.in.mu.Lock()
+		count := a.countOutlived()
+		if a.in.mu.Unlock(); count <= maxOutlived {
 			return nil
 		} else if !wait.For(ctx, 20*time.Millisecond) {
 			return context.Cause(ctx)
@@ -86,62 +86,62 @@ func (in *Instance) awaitFewOutlived(ctx context.Context) error {
 }
 
 // startWorkersInTurn is startWorkers, put off for as long as another crash would pass maxOutlived.
-func (in *Instance) startWorkersInTurn(proc *process) {
-	in.mu.Lock()
+func (a *appPart) startWorkersInTurn(proc *process) {
+	a.in.mu.Lock()
 	proc.workersWait = true
-	in.mu.Unlock()
-	in.admitWorkers()
+	a.in.mu.Unlock()
+	a.admitWorkers()
 }
 
 // admitWorkers must come before an old version is closed, which lets a sleep go ahead.
-func (in *Instance) admitWorkers() {
+func (a *appPart) admitWorkers() {
 	var admitted []*process
-	in.mu.Lock()
-	for proc := range in.processes {
-		if proc.workersWait && proc.drained == nil && !wait.Closed(proc.cell.Init.Ended()) && in.countOutlived() < maxOutlived {
-			proc.workersWait, in.parts[app.Web].workersBegan = false, time.Now()
+	a.in.mu.Lock()
+	for proc := range a.in.processes {
+		if proc.workersWait && proc.drained == nil && !wait.Closed(proc.cell.Init.Ended()) && a.countOutlived() < maxOutlived {
+			proc.workersWait, a.workersBegan = false, time.Now()
 			admitted = append(admitted, proc)
 		}
 	}
-	in.mu.Unlock()
+	a.in.mu.Unlock()
 	for _, proc := range admitted {
 		proc.startWorkers()
 	}
 }
 
 // noteCrash follows an end of the app that nothing has asked for. The caller holds mu.
-func (in *Instance) noteCrash(fate string) {
-	status := &in.parts[app.Web].status
+func (a *appPart) noteCrash(fate string) {
+	status := &a.status
 	status.Failure = "the app has ended: " + fate
-	in.revive(status.Ready)
+	a.revive(status.Ready)
 }
 
 // discard ends a process whose boot has failed or was called off.
-func (in *Instance) discard(name app.Part, proc *process) {
-	if init := proc.cell.Init; name != app.Web || init.MainPID() == 0 || wait.Closed(init.Dying()) || !proc.runsJobs() {
+func (a *appPart) discard(proc *process) {
+	if init := proc.cell.Init; init.MainPID() == 0 || wait.Closed(init.Dying()) || !proc.runsJobs() {
 		proc.close()
 		return
 	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.retire(proc, 0)
-	in.spawn(func() { in.watch(name, proc) })
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	a.retire(proc, 0)
+	a.in.spawn(func() { a.watch(proc) })
 }
 
 // revive boots an app that is down until it comes up, since its workers must not wait for a request. It does
 // not keep the stack awake, and leaves a later release to its deploy. The caller holds mu, under spawn's rules.
-func (in *Instance) revive(lastBoot time.Time) {
+func (a *appPart) revive(lastBoot time.Time) {
+	in := a.in
 	if len(in.release.Workers) == 0 {
 		return
 	}
-	p, version := in.parts[app.Web], in.release.Version
-	asked, pause := p.status.Asked, max(time.Until(lastBoot.Add(reviveGap)), time.Until(p.backOff.until))
+	version, asked, pause := in.release.Version, a.status.Asked, max(time.Until(lastBoot.Add(reviveGap)), time.Until(a.backOff.until))
 	in.spawn(func() {
 		for ; wait.For(in.ctx, pause) && in.lockAwake(in.ctx) == nil; pause = reviveGap {
-			isDue := p.status.Asked.Equal(asked) && in.release.Version == version // a later start that fails calls revive itself
-			deploying := p.start != nil
+			isDue := a.status.Asked.Equal(asked) && in.release.Version == version // a later start that fails calls revive itself
+			deploying := a.isAwaited()
 			if isDue && !deploying {
-				in.begin(app.Web, p)
+				a.launch()
 			}
 			if in.mu.Unlock(); !isDue || !deploying {
 				return

@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
-
-	"tidewell/internal/app"
 )
 
 var errEndedByForce = errors.New("the app was stopped or killed")
@@ -24,7 +22,7 @@ type dialledConn struct {
 // process's sockets cleanly, and a close is how some servers end a response.
 func (c *dialledConn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if errors.Is(err, io.EOF) && c.to.volume == app.Web && c.mayBeForced() {
+	if errors.Is(err, io.EOF) && c.to.isOfApp() && c.mayBeForced() {
 		return n, errEndedByForce
 	}
 	return n, err

@@ -21,7 +21,7 @@ func TestAnOlderDatabaseIsBackedUpBesideAGrantOnceItHasRestarted(t *testing.T) {
 		require.NoError(t, s.backupStep(s.context(), app.DB, nil, nil, "sh", "-ec", script))
 	}
 	onVolume("echo 'host all postgres 127.0.0.0/8 trust' >>/data/pg/pg_hba.conf")
-	require.NoError(t, s.restartDatabase(s.context(), "the test"))
+	require.NoError(t, s.db.restart(s.context(), "the test"))
 	onVolume("psql -U postgres -c 'ALTER FUNCTION tidewell_check_schemas RENAME TO gone'; rm /data/pg/has_schema_check")
 
 	var dump bytes.Buffer
@@ -35,7 +35,7 @@ func TestAnOlderDatabaseIsBackedUpBesideAGrantOnceItHasRestarted(t *testing.T) {
 		return err
 	}
 	require.ErrorIs(t, dumpBesideGrant(), ErrMigrated)
-	require.NoError(t, s.restartDatabase(s.context(), "the test"))
+	require.NoError(t, s.db.restart(s.context(), "the test"))
 	require.NoError(t, dumpBesideGrant())
 	require.False(t, bytes.Contains(dump.Bytes(), []byte("tidewell_check_schemas")))
 }

@@ -22,15 +22,15 @@ const restartPatience = 2 * time.Second
 func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
 	in, next := c.in, c.release
 	in.mu.Lock()
-	current, running := in.release, in.parts[app.Web].running
+	current, running := in.release, in.web.process
 	in.mu.Unlock()
-	probe := service.DeployProbe(in.hostName(), next.HealthPath)
+	probe := service.DeployProbe(in.web.hostName(), next.HealthPath)
 	isRestart := next.Bundle == current.Bundle && next.HealthPath == current.HealthPath && slices.Equal(next.Web, current.Web) && maps.Equal(next.Env, current.Env)
 	if isRestart && running != nil {
 		ctx, cancel := context.WithTimeout(ctx, restartPatience)
 		defer cancel()
 		if _, err := running.probeHTTP(ctx, probe); err != nil {
-			return in.webProgram(next, c.bundleDir, 0).HTTPProbe
+			return in.web.programOf(next, c.bundleDir, 0).HTTPProbe
 		}
 	}
 	return probe
@@ -53,7 +53,7 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 	if healthPath != "" {
 		inDoubt = status >= http.StatusBadRequest && healthPath == current.HealthPath
 		if status >= http.StatusMultipleChoices && out != nil {
-			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, in.hostName(), status)
+			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, in.web.hostName(), status)
 		}
 	}
 	if !inDoubt || c.release.Version == 1 || c.isWayBackFrom(current, status) {
@@ -71,7 +71,7 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 	if err != nil {
 		return err
 	} else if least > grade {
-		server.HTTPProbe = service.GradeProbe(in.hostName(), healthPath, least, &grade)
+		server.HTTPProbe = service.GradeProbe(in.web.hostName(), healthPath, least, &grade)
 	}
 	return c.start(ctx, server, out)
 }
@@ -86,13 +86,13 @@ func (c *Candidate) isWayBackFrom(current app.Release, status int) bool {
 
 // grade asks the process that the candidate has started.
 func (c *Candidate) grade(ctx context.Context) (grade service.Grade, objection error) {
-	_, objection = c.proc.probeHTTP(ctx, service.GradeProbe(c.in.hostName(), c.release.HealthPath, service.Serves, &grade))
+	_, objection = c.proc.probeHTTP(ctx, service.GradeProbe(c.in.web.hostName(), c.release.HealthPath, service.Serves, &grade))
 	return grade, objection
 }
 
 // gradeCurrent boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
 func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server program) (service.Grade, error) {
-	dir, err := c.in.findBundle(ctx)
+	dir, err := c.in.web.findBundle(ctx)
 	if damage.Proved(err) {
 		return service.Crashes, nil
 	} else if err != nil {
@@ -100,7 +100,7 @@ func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, serve
 	} else if current.Static != "" || c.trial != nil && len(c.release.Migrate) > 0 { // its own files would undo what the migration wrote
 		return service.Serves, nil
 	}
-	earlier := c.in.webProgram(current, dir, server.Port)
+	earlier := c.in.web.programOf(current, dir, server.Port)
 	earlier.HTTPProbe = server.HTTPProbe
 	grade := service.Crashes
 	if err = c.start(ctx, earlier, nil); errors.Is(err, errHasFiles) {

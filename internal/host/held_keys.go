@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -9,6 +10,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
 )
 
@@ -23,36 +25,50 @@ func (p *process) restart(note string) {
 func fromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
 
 // storeKeys makes an image of the file that a cache has left.
-func (in *Instance) storeKeys(ctx context.Context, keys *os.File, note string) (SealedPart, error) {
-	ref, err := image.WriteStream(ctx, in.host.ImageDir(in.spec.ID, app.Cache), fromStart(keys), in.imageOptions(app.Cache))
+func (c *redisPart) storeKeys(ctx context.Context, keys *os.File, note string) (SealedPart, error) {
+	ref, err := image.WriteStream(ctx, c.imageDir(), fromStart(keys), c.imageOptions())
 	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(keys), Note: note}, err
 }
 
 // storeHeldKeys is for a sleep that has come in the middle of a restart. The instance is frozen.
-func (in *Instance) storeHeldKeys(ctx context.Context) error {
-	p := in.parts[app.Cache]
-	in.mu.Lock()
-	keys, note := p.heldKeys, p.sealed.Note
-	in.mu.Unlock()
+func (c *redisPart) storeHeldKeys(ctx context.Context) error {
+	c.in.mu.Lock()
+	keys, note := c.heldKeys, c.sealed.Note
+	c.in.mu.Unlock()
 	if keys == nil {
 		return nil
 	}
-	sealed, err := in.storeKeys(ctx, keys, note)
+	sealed, err := c.storeKeys(ctx, keys, note)
 	if err != nil {
 		return fmt.Errorf("save the keys of %s: %w", app.Cache, err)
 	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	p.sealed, p.heldKeys = sealed, nil
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	c.rest(sealed)
+	c.heldKeys = nil
 	return keys.Close()
 }
 
 // hasKeys reports whether the part boots from what its clean stop has left.
 func (s *start) hasKeys() bool { return s.sealed.DataOnly || s.heldKeys != nil }
 
+// placeKeys puts the file of a clean stop where the program will find it.
+func (s *start) placeKeys(ctx context.Context, proc *process) error {
+	scratch, err := proc.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	file, err := scratch.Create(proc.SeedFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.copyKeys(ctx, file), file.Chown(proc.in.uid, proc.in.uid), file.Close())
+}
+
 func (s *start) copyKeys(ctx context.Context, to io.Writer) error {
 	if s.heldKeys == nil {
-		return image.ReadStream(ctx, s.in.host.ImageDir(s.in.spec.ID, s.name), s.sealed.Image, to, s.in.imageOptions(s.name))
+		return image.ReadStream(ctx, s.part.imageDir(), s.sealed.Image, to, s.part.imageOptions())
 	}
 	_, err := io.Copy(to, fromStart(s.heldKeys))
 	return err

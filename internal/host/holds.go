@@ -1,17 +1,13 @@
 package host
 
-import (
-	"time"
-
-	"tidewell/internal/app"
-)
+import "time"
 
 // holdEnd returns when a hold ends that names the given time. One that a sleep has interrupted
 // gets after the wake what it had left, since its work was frozen.
 func (in *Instance) holdEnd(named time.Time) time.Time {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	web := in.parts[app.Web].status
+	web := in.web.status
 	if left, interrupted := in.spec.Sealed.Holds[named.UnixMilli()]; interrupted && web.Origin == FromImage {
 		return web.Ready.Add(left)
 	}
@@ -26,7 +22,7 @@ type wishes struct {
 
 // wishesToSeal returns what NextWake has found, or what the app's image had if it has not run. The caller holds mu.
 func (in *Instance) wishesToSeal() wishes {
-	if in.parts[app.Web].sealed.HasProcess() {
+	if in.web.sealed.HasProcess() {
 		return wishes{in.spec.Sealed.Holds, in.spec.Sealed.WishedWakeMilli}
 	}
 	return in.wishes

@@ -21,8 +21,8 @@ func (p *process) guideToScratch(tid int, name string) bool {
 }
 
 // withHome gives a release the home that it has on every one of the stack's nodes.
-func (in *Instance) withHome(release app.Release) app.Release {
-	if in.spec.MayRunOnOldest != nil && in.spec.MayRunOnOldest() {
+func (a *appPart) withHome(release app.Release) app.Release {
+	if a.in.spec.MayRunOnOldest != nil && a.in.spec.MayRunOnOldest() {
 		return service.WithTempHome(release)
 	}
 	return service.WithHome(release)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"tidewell/internal/app"
 	"tidewell/internal/wait"
 )
 
@@ -25,8 +24,8 @@ const (
 )
 
 // liftIdleTimeout needs sleepMu.
-func (in *Instance) liftIdleTimeout(ctx context.Context) {
-	p := in.running()[app.Cache]
+func (c *redisPart) liftIdleTimeout(ctx context.Context) {
+	p := c.current()
 	if p == nil || p.frozen != nil {
 		return
 	}
@@ -39,7 +38,7 @@ func (in *Instance) liftIdleTimeout(ctx context.Context) {
 	}
 	var seconds int
 	dial := func(ctx context.Context) (net.Conn, error) { return p.net.box.Probe(ctx, p.Port) }
-	_ = in.cacheAccess(dial).Use(ctx, func(cache *redis.Client) error { // the app may have barred that
+	_ = c.in.cacheAccess(dial).Use(ctx, func(cache *redis.Client) error { // the app may have barred that
 		return changeIdleTimeout(ctx, cache, func(set int) int {
 			if seconds = set % liftSeconds; seconds == 0 {
 				return set
@@ -51,10 +50,10 @@ func (in *Instance) liftIdleTimeout(ctx context.Context) {
 		return
 	}
 	p.writeNote(liftNote, strconv.Itoa(seconds))
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.ctx.Err() == nil {
-		in.spawn(p.restoreIdleTimeout) // in case of a thaw
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	if c.in.ctx.Err() == nil {
+		c.in.spawn(p.restoreIdleTimeout) // in case of a thaw
 	}
 }
 

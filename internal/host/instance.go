@@ -4,29 +4,28 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewell/internal/app"
-	"tidewell/internal/engine/image"
 	"tidewell/internal/host/applog"
-	"tidewell/internal/host/service"
 )
 
-// webPorts is how many ports the versions of an app take turns on.
-const webPorts = 500
-
-// Instance is one stack on this machine for one epoch.
-//
-// Each part is in one of four conditions: in its image, stopped, starting, or running.
+// Instance is one stack on this machine for one epoch: three parts, what they share, and the guests beside them.
 // Only a start makes a part run, and none begins while the instance is frozen.
 type Instance struct {
 	host *Host
 	spec Spec
 	log  *applog.Log
+
+	web   appPart
+	db    postgresPart
+	cache redisPart
+	parts map[app.Part]*part // of those three
 
 	uid        int
 	releaseUID func()
@@ -45,38 +44,16 @@ type Instance struct {
 	staging   staging
 	trialTurn chan struct{} // holds a token while a backup is tried
 
-	mu          sync.Mutex
-	parts       map[app.Part]*part
-	release     app.Release
-	bundleDir   string
-	folderTrial *folderTrial
-	furnishing  chan struct{} // see lockFolders
-	cache       cacheMode
-	fitting     chan struct{}         // holds a token during fitCache
-	processes   map[*process]struct{} // the parts', and every other that has a sandbox
-	webStarts   int
-	guests      map[*guest]struct{} // which rule out a freeze
-	refusals    map[*error]struct{} // why no guest is admitted, for each caller of EndGuests
-	thawed      chan struct{}       // not nil while frozen; closed by Thaw
-	traffic     traffic
-	wishes      wishes // as NextWake last found them
-}
-
-// part is guarded by Instance.mu.
-type part struct {
-	sealed  SealedPart // its Image is zero once the part has run
-	ahead   *rebuild   // begun before anything asked
-	start   *start
-	running *process
-	last    *process // the latest to run
-	status  PartStatus
-	backOff backOff
-	// heldKeys, unless nil, is what a restart has left for the next start, which takes it over.
-	heldKeys *os.File
-	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
-	predecessor <-chan struct{}
-	// workersBegan is when a boot's workers were let start, which may be long after it was ready.
-	workersBegan time.Time
+	// mu guards the parts too, so that a freeze finds all three at rest at one moment.
+	mu        sync.Mutex
+	release   app.Release
+	bundleDir string
+	processes map[*process]struct{} // the parts', and every other that has a sandbox
+	guests    map[*guest]struct{}   // which rule out a freeze
+	refusals  map[*error]struct{}   // why no guest is admitted, for each caller of EndGuests
+	thawed    chan struct{}         // not nil while frozen; closed by Thaw
+	traffic   traffic
+	wishes    wishes // as NextWake last found them
 }
 
 // Start makes the instance of a stack for one epoch. It does not block, and
@@ -86,34 +63,26 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 		return nil, fmt.Errorf("start stack %q: the spec needs ID, Volume, Spend and Gate", spec.ID)
 	}
 	in := &Instance{
-		host:       h,
-		spec:       spec,
-		trialTurn:  make(chan struct{}, 1),
-		log:        h.logs.Open(spec.ID),
-		parts:      map[app.Part]*part{},
-		release:    spec.Release,
-		bundleDir:  spec.BundleDir,
-		furnishing: make(chan struct{}, 1),
-		cache:      cacheMode{durable: spec.DurableCache},
-		fitting:    make(chan struct{}, 1),
-		processes:  map[*process]struct{}{},
-		guests:     map[*guest]struct{}{},
-		refusals:   map[*error]struct{}{},
+		host:      h,
+		spec:      spec,
+		trialTurn: make(chan struct{}, 1),
+		log:       h.logs.Open(spec.ID),
+		release:   spec.Release,
+		bundleDir: spec.BundleDir,
+		processes: map[*process]struct{}{},
+		guests:    map[*guest]struct{}{},
+		refusals:  map[*error]struct{}{},
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.uid, in.releaseUID = h.uids.lease(spec.ID)
 
+	in.traffic.in = in
+	in.parts = map[app.Part]*part{app.Web: in.web.init(in), app.DB: in.db.init(in), app.Cache: in.cache.init(in)}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, name := range app.Parts {
-		sealed := spec.Sealed.Parts[name]
-		if name == app.Web && !sealed.Image.IsZero() && sealed.Version != spec.Release.Version {
-			sealed = SealedPart{Note: "its image was of an earlier release"}
-		}
-		p := &part{sealed: sealed, status: PartStatus{Note: sealed.Note}}
-		in.parts[name] = p
-		if sealed.HasProcess() && slices.Contains(spec.Likely, name) {
-			in.rebuildAhead(name, p)
+		if p := in.parts[name]; p.sealed.HasProcess() && slices.Contains(spec.Likely, name) {
+			p.rebuildAhead()
 		}
 	}
 	h.instances.Store(spec.ID, in)
@@ -123,6 +92,13 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 // spawn runs fn in a goroutine that Kill waits for. The caller holds mu and has seen
 // that the instance is not killed, or is itself such a goroutine.
 func (in *Instance) spawn(fn func()) { in.work.Go(fn) }
+
+// inBackground runs fn under spawn's rules, and returns a function that waits for it.
+func (in *Instance) inBackground(fn func() error) func() error {
+	result := sync.OnceValue(fn)
+	in.spawn(func() { _ = result() })
+	return result
+}
 
 // lockAwake takes mu once the instance is not frozen. On an error mu is not held.
 func (in *Instance) lockAwake(ctx context.Context) error {
@@ -160,6 +136,30 @@ func (in *Instance) bound(ctx context.Context) (context.Context, context.CancelF
 	return ctx, func() { stop(); cancel(nil) }
 }
 
+// Ensure returns once the part accepts connections: it restores the part, or boots
+// it if it has no usable image or has crashed. The start carries on if ctx ends.
+// While the instance is frozen, Ensure waits for Thaw. An app that keeps failing is not tried each time: see backOff.
+func (in *Instance) Ensure(ctx context.Context, name app.Part) error {
+	_, err := in.ensure(ctx, name)
+	return err
+}
+
+func (in *Instance) ensure(ctx context.Context, name app.Part) (*process, error) {
+	p := in.parts[name]
+	if p == nil {
+		return nil, fmt.Errorf("a stack has no part %q", name)
+	}
+	return p.ensure(ctx)
+}
+
+func (in *Instance) ensureAll(ctx context.Context, names ...app.Part) error {
+	var parts errgroup.Group
+	for _, name := range names {
+		parts.Go(func() error { return in.Ensure(ctx, name) })
+	}
+	return parts.Wait()
+}
+
 // Dial ensures the part and connects to it. For the app it is the current version.
 func (in *Instance) Dial(ctx context.Context, name app.Part) (net.Conn, error) {
 	for {
@@ -187,7 +187,7 @@ func (in *Instance) appendStatuses(statuses []PartStatus) []PartStatus {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, name := range app.Parts {
-		statuses = append(statuses, in.statusOf(in.parts[name]))
+		statuses = append(statuses, in.parts[name].describe())
 	}
 	return statuses
 }
@@ -197,30 +197,7 @@ func (in *Instance) Part(name app.Part) (status PartStatus) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if p := in.parts[name]; p != nil {
-		status = in.statusOf(p)
-	}
-	return status
-}
-
-// statusOf needs mu.
-func (in *Instance) statusOf(p *part) PartStatus {
-	status := p.status
-	switch {
-	case p.running != nil && in.thawed != nil:
-		status.State = app.Saving
-	case p.running != nil:
-		status.State = app.Awake
-	case p.start != nil:
-		status.State = app.Waking
-	case p.sealed.Image.IsZero():
-		status.State = app.Stopped
-	default:
-		status.State = app.Asleep
-	}
-	if p.last != nil && p.last.pager != nil {
-		stats := p.last.pager.Stats()
-		status.BytesRead, status.Faults, status.FaultTime = stats.BytesRead, stats.Faults, stats.FaultTime
-		status.AllFaults, status.SlowFaults = stats.Faults+stats.HeldFaults+stats.ZeroFaults, stats.SlowFaults
+		status = p.describe()
 	}
 	return status
 }
@@ -242,7 +219,7 @@ func (in *Instance) Kill() {
 		if network, err := in.network(); err == nil {
 			network.close()
 		}
-		_ = in.parts[app.Cache].heldKeys.Close()
+		_ = in.cache.heldKeys.Close()
 		in.log.Close()
 		in.releaseUID()
 		in.host.instances.CompareAndDelete(in.spec.ID, in)
@@ -255,54 +232,9 @@ func (in *Instance) running() map[app.Part]*process {
 	defer in.mu.Unlock()
 	running := map[app.Part]*process{}
 	for name, p := range in.parts {
-		if p.running != nil {
-			running[name] = p.running
+		if p.isUp() {
+			running[name] = p.process
 		}
 	}
 	return running
-}
-
-// program returns what a part runs. The caller holds mu.
-func (in *Instance) program(name app.Part, webPort int) program {
-	programs := in.host.opts.Programs
-	switch name {
-	case app.DB:
-		return program{Service: programs.Postgres(in.release.Limits.DiskBytes, in.staging.loading.Load()), source: string(name), volume: name}
-	case app.Cache:
-		return in.cacheProgram(in.cache.durable, in.cache.durable)
-	}
-	return in.webProgram(in.release, in.bundleDir, webPort)
-}
-
-func (in *Instance) webProgram(release app.Release, bundleDir string, port int) program {
-	server := in.host.opts.Programs.Web(in.withHome(release), port)
-	if release.HealthPath != "" {
-		server.HTTPProbe = service.BootProbe(in.hostName(), release.HealthPath)
-	}
-	return appProgram(server, string(app.Web), release, bundleDir)
-}
-
-// nextWebPort returns a port that no version of the app has. The caller holds mu.
-func (in *Instance) nextWebPort() int {
-	taken := map[int]bool{in.parts[app.Web].sealed.Port: true}
-	for proc := range in.processes {
-		taken[proc.Port] = true
-	}
-	// The ports go round, so one that was just handed out is safe before it is claimed.
-	for {
-		port := service.FirstWebPort + in.webStarts%webPorts
-		if in.webStarts++; !taken[port] {
-			return port
-		}
-	}
-}
-
-func (in *Instance) imageOptions(name app.Part) image.Options {
-	opts := image.Options{Pace: in.host.opts.Pace, Stack: string(in.spec.ID)}
-	if fetch := in.spec.FetchBlock; fetch != nil {
-		opts.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
-			return fetch(ctx, name, ref, id)
-		}
-	}
-	return opts
 }

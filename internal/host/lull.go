@@ -43,6 +43,6 @@ func (p *process) outlastRequests(ctx context.Context, limit time.Duration) bool
 		present = append(present, closed)
 	}
 	p.in.mu.Unlock()
-	p.in.closeIdle()
+	p.in.web.closeIdle()
 	return !slices.ContainsFunc(present, func(closed chan struct{}) bool { return wait.On(ctx, closed) != nil })
 }

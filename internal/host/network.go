@@ -44,7 +44,7 @@ func (in *Instance) openNetwork() (*network, error) {
 	opts := link.Options{
 		InNet:  box.Do,
 		UID:    in.uid,
-		OnWake: in.wakeByLink,
+		OnWake: func(name app.Part) { in.parts[name].bringUp() },
 	}
 	links, err := link.Open(in.spec.Sealed.Links, opts)
 	if damage.Proved(err) {
@@ -84,15 +84,6 @@ func (n *network) close() {
 	n.box.Close()
 }
 
-// wakeByLink starts a part that a neighbour has addressed. It does not block.
-func (in *Instance) wakeByLink(name app.Part) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.ctx.Err() == nil {
-		in.spawn(func() { _ = in.Ensure(in.ctx, name) }) // a start logs its own failure
-	}
-}
-
 // serverPorts has the parts that a connection wakes. Only the node calls the app.
 var serverPorts = map[app.Part]int{app.DB: service.PostgresPort, app.Cache: service.RedisPort}
 
@@ -110,17 +101,6 @@ func (p *process) shareListener(name app.Part) {
 	if port, server := serverPorts[name]; server {
 		p.listener = p.net.links.ShareListener(name, p.cell.MainPID(), port)
 	}
-}
-
-// calledServers lists those that the app's image has connections to.
-func (in *Instance) calledServers() (names []app.Part) {
-	network, err := in.network()
-	for name, port := range serverPorts {
-		if err == nil && network.links.WasConnected(app.Web, port) {
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 func (n *network) admitCallers(name app.Part) error {
@@ -147,13 +127,13 @@ func (in *Instance) serveHeldCaller(links *link.Table, conn *net.TCPConn) error 
 }
 
 // strayPorts lists the listening ports that the platform did not hand out.
-func (in *Instance) strayPorts(n *network) []int {
+func (a *appPart) strayPorts(n *network) []int {
 	ports, _ := n.box.ListeningPorts() // only ever a hint
 	known := slices.Collect(maps.Values(serverPorts))
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	known = append(known, in.parts[app.Web].sealed.Port)
-	for proc := range in.processes {
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	known = append(known, a.sealed.Port)
+	for proc := range a.in.processes {
 		known = append(known, proc.Port)
 	}
 	return slices.DeleteFunc(ports, func(port int) bool { return slices.Contains(known, port) })

@@ -33,21 +33,21 @@ type overlap struct {
 }
 
 // hasFiles reports whether the app has files that two versions must not share.
-func (in *Instance) hasFiles(ctx context.Context, release app.Release) (bool, error) {
-	if release.Overlap || in.spec.HasFiles == nil {
+func (a *appPart) hasFiles(ctx context.Context, release app.Release) (bool, error) {
+	if release.Overlap || a.in.spec.HasFiles == nil {
 		return false, nil
 	}
-	return in.spec.HasFiles(ctx)
+	return a.in.spec.HasFiles(ctx)
 }
 
 // bootBeside calls boot for a version that others may run beside. After errHasFiles the process is of no use.
-func (in *Instance) bootBeside(ctx context.Context, proc *process, release app.Release, boot func() error) error {
-	if release.Overlap || in.spec.GuardFiles == nil {
+func (a *appPart) bootBeside(ctx context.Context, proc *process, release app.Release, boot func() error) error {
+	if release.Overlap || a.in.spec.GuardFiles == nil {
 		return boot()
 	}
 	o := &overlap{fresh: proc, lost: make(chan struct{})}
-	proc.overlap, o.recall = o, in.spec.GuardFiles(o.mayChange)
-	hasFiles, err := in.hasFiles(ctx, release)
+	proc.overlap, o.recall = o, a.in.spec.GuardFiles(o.mayChange)
+	hasFiles, err := a.hasFiles(ctx, release)
 	if err == nil && !hasFiles {
 		err = boot()
 	}
@@ -86,7 +86,7 @@ func (o *overlap) serve() {
 	in := o.fresh.in
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.serving, o.old = true, in.oldVersions()
+	o.serving, o.old = true, in.web.oldVersions()
 	in.spawn(func() {
 		defer o.recall()
 		for _, old := range o.old {
@@ -96,22 +96,22 @@ func (o *overlap) serve() {
 			}
 		}
 		if o.isLost() {
-			in.bootAgain(o.fresh)
+			in.web.bootAgain(o.fresh)
 		}
 	})
 }
 
 // bootAgain stops a version, and boots the app once that has gone.
-func (in *Instance) bootAgain(proc *process) {
-	in.mu.Lock()
-	if in.parts[app.Web].running == proc {
-		in.log.Printf("the new version boots again, since the old one has written the first file to /data")
-		in.unseat(proc.net, streamsDrainLimit)
+func (a *appPart) bootAgain(proc *process) {
+	a.in.mu.Lock()
+	if a.process == proc {
+		a.in.log.Printf("the new version boots again, since the old one has written the first file to /data")
+		a.unseat(proc.net, streamsDrainLimit)
 	}
-	in.mu.Unlock()
-	in.closeIdle()
+	a.in.mu.Unlock()
+	a.closeIdle()
 	<-proc.gone
-	in.wakeByLink(app.Web)
+	a.bringUp()
 }
 
 // abandon ends the watch of a version that never served.
@@ -126,11 +126,11 @@ func (o *overlap) abandon() {
 	}
 }
 
-// isAheadOfApp reports whether the app runs an earlier release than that.
-func (in *Instance) isAheadOfApp(release app.Release) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.parts[app.Web].running != nil && release.Version > in.release.Version
+// isBehind reports whether the app runs an earlier release than that.
+func (a *appPart) isBehind(release app.Release) bool {
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	return a.process != nil && release.Version > a.in.release.Version
 }
 
 // fenceUnlessFirst returns a guard that lets the process change no file if another has made the first: it may have found none.

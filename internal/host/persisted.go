@@ -18,6 +18,13 @@ const commandPatience = 30 * time.Second
 
 var errFoldersInUse = errors.New("the release changes the files of a persisted folder, which a running command or backup uses: try again when that has ended")
 
+// persistedFolders decides which program may change the files of the app's persisted folders, and when.
+type persistedFolders struct {
+	in    *Instance
+	turn  chan struct{} // see lock
+	trial *folderTrial  // guarded by Instance.mu
+}
+
 // folderTrial gives the volume to a candidate whose files are in a persisted folder, so that its failure undoes nobody else's write.
 type folderTrial struct {
 	release   app.Release
@@ -26,40 +33,40 @@ type folderTrial struct {
 	decided   chan struct{}
 }
 
-func (in *Instance) isOnTrial(release app.Release) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	t := in.folderTrial
+func (f *persistedFolders) isOnTrial(release app.Release) bool {
+	f.in.mu.Lock()
+	defer f.in.mu.Unlock()
+	t := f.trial
 	return t != nil && t.release.Stamp() == release.Stamp()
 }
 
-// lockFolders keeps new programs from the app's volume until unlock is called. All but the candidate's wait for a trial.
-func (in *Instance) lockFolders(ctx context.Context, isCandidate bool) (unlock func(), _ error) {
-	unlock = func() { <-in.furnishing }
+// lock keeps new programs from the app's volume until unlock is called. All but the candidate's wait for a trial.
+func (f *persistedFolders) lock(ctx context.Context, isCandidate bool) (unlock func(), _ error) {
+	unlock = func() { <-f.turn }
 	for {
 		select {
-		case in.furnishing <- struct{}{}:
+		case f.turn <- struct{}{}:
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
-		in.mu.Lock()
-		trial := in.folderTrial
-		in.mu.Unlock()
+		f.in.mu.Lock()
+		trial := f.trial
+		f.in.mu.Unlock()
 		if trial == nil || isCandidate {
 			return unlock, nil
 		}
 		unlock()
-		if err := in.wait(ctx, trial.decided); err != nil {
+		if err := f.in.wait(ctx, trial.decided); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// folderUsers returns a channel for each program that has the app's volume, which is closed when it has ended.
-func (in *Instance) folderUsers() (versions, commands []chan struct{}) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for p := range in.processes {
+// users returns a channel for each program that has the app's volume, which is closed when it has ended.
+func (f *persistedFolders) users() (versions, commands []chan struct{}) {
+	f.in.mu.Lock()
+	defer f.in.mu.Unlock()
+	for p := range f.in.processes {
 		if p.leftFolders != nil && p.source == string(app.Web) {
 			versions = append(versions, p.leftFolders)
 		} else if p.leftFolders != nil {
@@ -69,8 +76,8 @@ func (in *Instance) folderUsers() (versions, commands []chan struct{}) {
 	return versions, commands
 }
 
-func (in *Instance) hasNoFolderUsers() bool {
-	versions, commands := in.folderUsers()
+func (f *persistedFolders) hasNoUsers() bool {
+	versions, commands := f.users()
 	return len(versions)+len(commands) == 0
 }
 
@@ -80,15 +87,15 @@ func (p *process) useFolders() {
 	p.leftFolders = make(chan struct{})
 }
 
-func (in *Instance) awaitCommands(ctx context.Context, out io.Writer) error {
+func (f *persistedFolders) awaitCommands(ctx context.Context, out io.Writer) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, commandPatience, errFoldersInUse)
 	defer cancel()
-	_, commands := in.folderUsers()
+	_, commands := f.users()
 	if len(commands) > 0 {
 		fmt.Fprintf(out, "Waiting up to %v for running commands, since the release changes the files of a persisted folder.\n", commandPatience)
 	}
 	for _, ended := range commands {
-		if err := in.wait(ctx, ended); err != nil {
+		if err := f.in.wait(ctx, ended); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
@@ -98,7 +105,7 @@ func (in *Instance) awaitCommands(ctx context.Context, out io.Writer) error {
 // furnishFolders readies the writable folders for a new program.
 func (p *process) furnishFolders(ctx context.Context) error {
 	in, job := p.in, p.folders
-	unlock, err := in.lockFolders(ctx, p.isCandidate)
+	unlock, err := in.web.folders.lock(ctx, p.isCandidate)
 	if err != nil {
 		return err
 	}
@@ -112,16 +119,16 @@ func (p *process) furnishFolders(ctx context.Context) error {
 		return err
 	}
 	defer root.Close()
-	job.UID, job.Standing, job.Alone = in.uid, p.standing(), in.hasNoFolderUsers()
-	job.Unchecked = !in.isTrialChecked()
-	in.tellOfLive(&job)
+	job.UID, job.Standing, job.Alone = in.uid, p.standing(), in.web.folders.hasNoUsers()
+	job.Unchecked = !in.web.folders.isTrialChecked()
+	in.web.folders.tellOfLive(&job)
 	run := func() error { return job.Run(ctx, root, p.output.File) }
-	if err = in.furnishChecked(ctx, &job, p.version, run); errors.Is(err, furnish.ErrNotAlone) { // as after a deploy with --no-start
-		if err := errors.Join(in.awaitOldVersions(ctx, 0), in.awaitCommands(ctx, p.output.File)); err != nil {
+	if err = in.web.folders.furnishChecked(ctx, &job, p.version, run); errors.Is(err, furnish.ErrNotAlone) { // as after a deploy with --no-start
+		if err := errors.Join(in.web.awaitOldVersions(ctx, 0), in.web.folders.awaitCommands(ctx, p.output.File)); err != nil {
 			return err
 		}
-		job.Alone = in.hasNoFolderUsers()
-		err = in.furnishChecked(ctx, &job, p.version, run)
+		job.Alone = in.web.folders.hasNoUsers()
+		err = in.web.folders.furnishChecked(ctx, &job, p.version, run)
 	}
 	if err != nil {
 		return err
@@ -130,11 +137,11 @@ func (p *process) furnishFolders(ctx context.Context) error {
 }
 
 // furnishChecked has the release's files mended only if the job comes to copy some, since that reads them all.
-func (in *Instance) furnishChecked(ctx context.Context, job *furnish.Job, version int, run func() error) error {
+func (f *persistedFolders) furnishChecked(ctx context.Context, job *furnish.Job, version int, run func() error) error {
 	if err := run(); !errors.Is(err, furnish.ErrUnchecked) {
 		return err
-	} else if mend := in.host.opts.MendFiles; mend != nil {
-		if err := mend(ctx, in.spec.ID, app.Release{Version: version, Bundle: job.Bundle}); err != nil {
+	} else if mend := f.in.host.opts.MendFiles; mend != nil {
+		if err := mend(ctx, f.in.spec.ID, app.Release{Version: version, Bundle: job.Bundle}); err != nil {
 			return err
 		}
 	}
@@ -143,21 +150,21 @@ func (in *Instance) furnishChecked(ctx context.Context, job *furnish.Job, versio
 }
 
 // isTrialChecked spares a second check, for which requests would wait.
-func (in *Instance) isTrialChecked() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.folderTrial != nil && in.folderTrial.checked
+func (f *persistedFolders) isTrialChecked() bool {
+	f.in.mu.Lock()
+	defer f.in.mu.Unlock()
+	return f.trial != nil && f.trial.checked
 }
 
-func (in *Instance) tellOfLive(job *furnish.Job) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if t := in.folderTrial; t != nil && t.release.Version == 1 {
+func (f *persistedFolders) tellOfLive(job *furnish.Job) {
+	f.in.mu.Lock()
+	defer f.in.mu.Unlock()
+	if t := f.trial; t != nil && t.release.Version == 1 {
 		return
 	} else if t != nil {
 		job.LiveFiles = t.liveFiles
 	}
-	job.Live = in.release.Bundle
+	job.Live = f.in.release.Bundle
 }
 
 // liveFiles returns the current release's folder, if it is at hand and laid out as the candidate's.
@@ -166,7 +173,7 @@ func (c *Candidate) liveFiles(ctx context.Context) string {
 	c.in.mu.Lock()
 	isAlike := c.in.release.OwnRoot == c.release.OwnRoot
 	c.in.mu.Unlock()
-	if dir, err := c.in.findBundle(ctx); err == nil && isAlike {
+	if dir, err := c.in.web.findBundle(ctx); err == nil && isAlike {
 		return dir
 	}
 	return ""
@@ -176,7 +183,7 @@ func (p *process) standing() furnish.Standing {
 	p.in.mu.Lock()
 	defer p.in.mu.Unlock()
 	switch {
-	case p.isCandidate && p.in.folderTrial != nil:
+	case p.isCandidate && p.in.web.folders.trial != nil:
 		return furnish.OnTrial
 	case !p.isCandidate && p.version == p.in.release.Version:
 		return furnish.Current
@@ -194,7 +201,7 @@ func (c *Candidate) prepareFolders(ctx context.Context, n *network, out io.Write
 		return nil
 	} else if err := c.followOnVolume(ctx, furnish.OnTrial, out); !errors.Is(err, furnish.ErrNotAlone) {
 		return err
-	} else if err := in.awaitCommands(ctx, out); err != nil { // while the current version still serves
+	} else if err := in.web.folders.awaitCommands(ctx, out); err != nil { // while the current version still serves
 		return err
 	} else if err := c.stopFirst(ctx, n, out, "The release changes the files of a persisted folder, so the current version"); err != nil {
 		return err
@@ -203,7 +210,7 @@ func (c *Candidate) prepareFolders(ctx context.Context, n *network, out io.Write
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	c.trial = &folderTrial{release: c.release, liveFiles: liveFiles, checked: c.checked, decided: make(chan struct{})}
-	in.folderTrial = c.trial
+	in.web.folders.trial = c.trial
 	return nil
 }
 
@@ -222,13 +229,13 @@ func (c *Candidate) decideFolders(outcome furnish.Standing) {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.folderTrial = nil
+	in.web.folders.trial = nil
 	close(c.trial.decided)
 }
 
 func (c *Candidate) followOnVolume(ctx context.Context, standing furnish.Standing, out io.Writer) error {
 	in, job := c.in, foldersOf(c.release, c.bundleDir, "")
-	unlock, err := in.lockFolders(ctx, true)
+	unlock, err := in.web.folders.lock(ctx, true)
 	if err != nil {
 		return err
 	}
@@ -237,11 +244,11 @@ func (c *Candidate) followOnVolume(ctx context.Context, standing furnish.Standin
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)
 	}
-	job.UID, job.Standing, job.Alone = in.uid, standing, c.trial != nil && in.hasNoFolderUsers()
-	if in.tellOfLive(&job); standing == furnish.OnTrial {
+	job.UID, job.Standing, job.Alone = in.uid, standing, c.trial != nil && in.web.folders.hasNoUsers()
+	if in.web.folders.tellOfLive(&job); standing == furnish.OnTrial {
 		job.LiveFiles = c.liveFiles(ctx)
 	}
 	job.Unchecked = !c.checked
 	defer func() { c.checked = !job.Unchecked }()
-	return in.furnishChecked(ctx, &job, c.release.Version, func() error { return job.RunOnVolume(ctx, dir, out) })
+	return in.web.folders.furnishChecked(ctx, &job, c.release.Version, func() error { return job.RunOnVolume(ctx, dir, out) })
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
 )
 
@@ -38,15 +37,15 @@ func (p *process) boundSessions() {
 		case <-ticks:
 		}
 		if p.in.sleepMu.TryLock() {
-			p.in.sweepSessions()
+			p.in.web.sweepSessions()
 			p.in.sleepMu.Unlock()
 		}
 	}
 }
 
 // sweepSessions needs sleepMu, so that no save sees /tmp change.
-func (in *Instance) sweepSessions() {
-	web := in.running()[app.Web]
+func (a *appPart) sweepSessions() {
+	web := a.current()
 	if web == nil || web.imageRoot != "" || web.frozen != nil {
 		return
 	}
@@ -55,7 +54,7 @@ func (in *Instance) sweepSessions() {
 		err = errors.Join(removeOldSessions(temp, emptySessionsKept, mostSessions), temp.Close())
 	}
 	if err != nil {
-		in.host.opts.Logger.Debug("old PHP sessions are left for the next sweep", "stack", in.spec.ID, "error", err)
+		a.in.host.opts.Logger.Debug("old PHP sessions are left for the next sweep", "stack", a.in.spec.ID, "error", err)
 	}
 }
 

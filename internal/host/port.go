@@ -15,29 +15,29 @@ const portPatience = 3 * time.Second
 
 // contestedPort finds a port that two versions of the app would both want: the new
 // one's own, or another that the kernel did not choose.
-func (in *Instance) contestedPort(n *network, own int) (port int, contested bool) {
+func (a *appPart) contestedPort(n *network, own int) (port int, contested bool) {
 	const firstEphemeral = 32768
-	in.mu.Lock()
-	current, isFixed := service.FixedPort(in.release) // if it is not running, a request may boot it at any time
-	in.mu.Unlock()
+	a.in.mu.Lock()
+	current, isFixed := service.FixedPort(a.in.release) // if it is not running, a request may boot it at any time
+	a.in.mu.Unlock()
 	if ports, _ := n.box.ListeningPorts(); slices.Contains(ports, own) || isFixed && current == own {
 		return own, true
 	}
-	if strays := in.strayPorts(n); len(strays) > 0 && strays[0] < firstEphemeral {
+	if strays := a.strayPorts(n); len(strays) > 0 && strays[0] < firstEphemeral {
 		return strays[0], true
 	}
 	return 0, false
 }
 
 // awaitOldVersions waits until the replaced versions of the app that had the port are gone, or all of them for port 0.
-func (in *Instance) awaitOldVersions(ctx context.Context, port int) error {
-	in.mu.Lock()
-	old := in.oldVersions()
-	in.mu.Unlock()
+func (a *appPart) awaitOldVersions(ctx context.Context, port int) error {
+	a.in.mu.Lock()
+	old := a.oldVersions()
+	a.in.mu.Unlock()
 	for _, proc := range old {
 		if port != 0 && proc.Port != port {
 			continue
-		} else if err := in.wait(ctx, proc.gone); err != nil {
+		} else if err := a.in.wait(ctx, proc.gone); err != nil {
 			return err
 		}
 	}
@@ -45,8 +45,8 @@ func (in *Instance) awaitOldVersions(ctx context.Context, port int) error {
 }
 
 // oldVersions returns those that were replaced, and have yet to leave. The caller holds mu.
-func (in *Instance) oldVersions() (old []*process) {
-	for proc := range in.processes {
+func (a *appPart) oldVersions() (old []*process) {
+	for proc := range a.in.processes {
 		if proc.drained != nil {
 			old = append(old, proc)
 		}
@@ -56,7 +56,7 @@ func (in *Instance) oldVersions() (old []*process) {
 
 // awaitFreePort comes before a boot, whose probe would take any listener for the program's.
 func (p *process) awaitFreePort(ctx context.Context) error {
-	if err := p.in.awaitOldVersions(ctx, p.Port); err != nil {
+	if err := p.in.web.awaitOldVersions(ctx, p.Port); err != nil {
 		return err
 	}
 	for began := time.Now(); ; {
@@ -79,8 +79,8 @@ func (p *process) isPortTaken(ctx context.Context) bool {
 	return err == nil || ctx.Err() != nil
 }
 
-func (in *Instance) closeIdle() {
-	if in.spec.CloseIdle != nil {
-		in.spec.CloseIdle()
+func (a *appPart) closeIdle() {
+	if a.in.spec.CloseIdle != nil {
+		a.in.spec.CloseIdle()
 	}
 }

@@ -43,6 +43,9 @@ type program struct {
 	isCandidate bool // it is started by a deploy that is not decided
 }
 
+// isOfApp reports whether the program is the app's, or is given its files.
+func (p program) isOfApp() bool { return p.volume == app.Web }
+
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
 	p := program{Service: s, source: source, volume: app.Web, version: release.Version, offline: isOffline(release), folders: foldersOf(release, bundleDir, s.Dir)}
 	if release.OwnRoot {
@@ -54,7 +57,7 @@ func appProgram(s service.Service, source string, release app.Release, bundleDir
 }
 
 // process is one process tree in its sandbox. Whoever made it closes it, unless it
-// has become a part's: then Instance.watch does.
+// has become a part's: then part.watch does.
 type process struct {
 	program
 	in       *Instance
@@ -121,7 +124,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	}
 	uid := in.uid
 	cell, err := network.box.Claim(sandbox.Tenant{
-		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web,
+		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.isOfApp(),
 		ImageRoot: p.imageRoot, AppFolder: p.appDir, ShunnedDevices: p.shunned,
 	})
 	if err != nil {
@@ -149,19 +152,22 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 		proc.close()
 		return nil, err
 	}
-	if p.source == string(app.DB) {
-		proc.pinModules()
-	}
 	return proc, nil
 }
 
-func (p *process) attachVolume(ctx context.Context) error {
-	switch p.volume {
-	case "":
-		return nil
-	case app.DB:
-		p.trustExtensions() // while a wake waits for its claim
+// keeper is that of the process's volume.
+func (p *process) keeper() volumeKeeper {
+	if owner := p.in.parts[p.volume]; owner != nil {
+		return owner.kind
 	}
+	return plain{}
+}
+
+func (p *process) attachVolume(ctx context.Context) error {
+	if p.volume == "" {
+		return nil
+	}
+	p.keeper().beforeMount(p)
 	dir, err := p.in.spec.Volume(ctx, p.volume, p.in.uid)
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)
@@ -169,15 +175,18 @@ func (p *process) attachVolume(ctx context.Context) error {
 	return p.cell.Attach(dir, sandbox.DataDir, true)
 }
 
-// attachVolumeForStart is attachVolume for a new program. It needs its folders, and could not bind where an earlier one has left a socket.
 func (p *process) attachVolumeForStart(ctx context.Context) error {
-	if err := p.attachVolume(ctx); err != nil || p.volume != app.Web {
+	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
-	if err := p.furnishFolders(ctx); err != nil || p.in.spec.RemoveDeadSockets == nil {
+	return p.keeper().afterMount(ctx, p)
+}
+
+func (p *process) attachVolumeForWake(ctx context.Context) error {
+	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
-	return p.in.spec.RemoveDeadSockets()
+	return p.keeper().afterWakeMount(p)
 }
 
 // syncer answers the program's calls of sync and the like.
@@ -186,7 +195,7 @@ func (in *Instance) syncer(p program) trap.Syncer {
 		return trap.Syncer{}
 	}
 	s := trap.Syncer{Sync: func() error { return in.spec.Sync(in.ctx, p.volume) }}
-	if p.volume == app.Web {
+	if p.isOfApp() {
 		s.Witness = in.spec.Witness
 	}
 	return s
@@ -215,25 +224,19 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.placeFiles(); err != nil {
 		return err
 	}
-	if p.source == string(app.Cache) {
-		p.hideCycleCounter()
-	}
 	if err := p.attachVolumeForStart(ctx); err != nil {
 		return err
 	}
-	if p.volume == app.DB && p.in.spec.NewDatabase {
-		if err := p.offerPrepared(ctx); err != nil {
-			return err
-		}
+	done, err := p.keeper().beforeServing(ctx, p)
+	if err != nil {
+		return err
 	}
-	if p.volume == app.DB && p.in.spec.Unlimit != nil {
-		defer p.in.spec.Unlimit(p.volume)() // a recovery may need room for tables that it then drops again
-	}
+	defer done()
 	cmd.Sync = p.in.syncer(p.program)
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return p.blame(err)
 	}
-	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
+	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.isOfApp()})}
 	return p.blame(p.awaitServing(ctx))
 }
 
@@ -298,7 +301,7 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 	}
 	kills := p.cell.MemoryKills()
 	dial := p.net.box.Dial
-	if p.volume == app.Web && !p.predatesProxy {
+	if p.isOfApp() && !p.predatesProxy {
 		dial = p.net.box.DialAsProxy
 	}
 	tcp, err := dial(ctx, p.Port)

@@ -110,13 +110,13 @@ func (p *process) dialProbe(ctx context.Context) (net.Conn, error) {
 }
 
 // hostName is what the node calls the app in its own requests.
-func (in *Instance) hostName() string {
-	return in.spec.ID.Name() + "." + cmp.Or(in.host.opts.Domain, "localhost")
+func (a *appPart) hostName() string {
+	return a.in.spec.ID.Name() + "." + cmp.Or(a.in.host.opts.Domain, "localhost")
 }
 
 func (p *process) neverListened() error {
 	problem := fmt.Sprintf("it did not listen on port %d within %s", p.Port, p.BootTimeout)
-	if others := p.in.strayPorts(p.net); len(others) > 0 {
+	if others := p.in.web.strayPorts(p.net); len(others) > 0 {
 		problem += fmt.Sprintf(", but something listens on %v", others)
 	}
 	return errors.New(problem + ": make it listen at 127.0.0.1 or 0.0.0.0 on the port in the PORT variable, or set PORT to its own")

@@ -24,11 +24,7 @@ const drainLimit, streamsDrainLimit = 30 * time.Second, 3 * time.Second
 // A guest would take /data for its own, and the app later write from what it remembers.
 // An app that does not come up is no obstacle once its image is gone: a deploy may be its cure.
 func (in *Instance) LeaveNoWebImage(ctx context.Context) error {
-	inImage := func() bool {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		return in.parts[app.Web].sealed.HasProcess()
-	}
+	inImage := func() bool { return in.web.state().sealed.HasProcess() }
 	if !inImage() {
 		return nil
 	}
@@ -36,23 +32,23 @@ func (in *Instance) LeaveNoWebImage(ctx context.Context) error {
 	if err == nil || !inImage() {
 		return nil
 	} else if _, lacksFiles := errors.AsType[bundleError](err); lacksFiles && damage.Proved(err) {
-		return in.giveUpWebImage(ctx, err)
+		return in.web.giveUpImage(ctx, err)
 	}
 	return err
 }
 
-// giveUpWebImage is for an image whose release is lost, and which would keep out the deploy that brings another.
-func (in *Instance) giveUpWebImage(ctx context.Context, why error) error {
-	network, err := in.network()
-	if err := cmp.Or(err, in.spec.Spend(ctx, app.Web)); err != nil {
+// giveUpImage is for an image whose release is lost, and which would keep out the deploy that brings another.
+func (a *appPart) giveUpImage(ctx context.Context, why error) error {
+	network, err := a.in.network()
+	if err := cmp.Or(err, a.in.spec.Spend(ctx, app.Web)); err != nil {
 		return err
-	} else if err := in.lockAwake(ctx); err != nil {
+	} else if err := a.in.lockAwake(ctx); err != nil {
 		return err
 	}
-	defer in.mu.Unlock()
-	if p := in.parts[app.Web]; p.sealed.HasProcess() { // or a request has found the files after all
-		in.unseat(network, drainLimit)
-		p.sealed.Note = why.Error()
+	defer a.in.mu.Unlock()
+	if a.sealed.HasProcess() { // or a request has found the files after all
+		a.unseat(network, drainLimit)
+		a.explain(why.Error())
 	}
 	return nil
 }
@@ -75,7 +71,7 @@ type Candidate struct {
 // If the two would want the same port or files, the current one is stopped first, and Ensure waits for the outcome.
 // migrate, unless nil, is called just before the boot.
 func (in *Instance) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (*Candidate, error) {
-	if err := in.giveUpBrokenCache(ctx, release); err != nil {
+	if err := in.cache.giveUpBrokenFile(ctx, release); err != nil {
 		return nil, err
 	}
 	g, err := in.admitGuest(ctx)
@@ -102,12 +98,12 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 	if err != nil {
 		return err
 	}
-	in.checkFilesOf(ctx, c.release)
+	in.web.checkFilesOf(ctx, c.release)
 	probe := c.deployProbe(ctx)
 	if err := c.prepareFolders(ctx, network, out); err != nil {
 		return err
 	}
-	if hasFiles, err := in.hasFiles(ctx, c.release); err != nil {
+	if hasFiles, err := in.web.hasFiles(ctx, c.release); err != nil {
 		return err
 	} else if hasFiles { // which a migration may rewrite too
 		if err := c.stopFirst(ctx, network, out, filesReason); err != nil {
@@ -126,7 +122,7 @@ func (c *Candidate) boot(ctx context.Context, out io.Writer, migrate func() erro
 		network.links.Reset(app.Web) // after a crash it still has the listener of the spent image
 	}
 	in.mu.Lock()
-	server := in.webProgram(c.release, c.bundleDir, in.nextWebPort())
+	server := in.web.programOf(c.release, c.bundleDir, in.web.nextPort())
 	in.mu.Unlock()
 	server.HTTPProbe = probe
 	if err := c.startAndJudge(ctx, server, out); !errors.Is(err, errHasFiles) {
@@ -160,11 +156,11 @@ func (c *Candidate) start(ctx context.Context, server program, out io.Writer) (e
 		if out != nil && c.release.HealthPath != "" {
 			fmt.Fprintf(out, "Waiting up to %v for GET %s to pass.\n", server.BootTimeout, c.release.HealthPath)
 		}
-		return in.bootInTurn(ctx, c.proc)
+		return c.proc.bootOnFreePort(ctx)
 	}
 	if isFirst || c.standIn != nil {
 		err = boot()
-	} else if err = in.bootBeside(ctx, c.proc, c.release, boot); errors.Is(err, errHasFiles) {
+	} else if err = in.web.bootBeside(ctx, c.proc, c.release, boot); errors.Is(err, errHasFiles) {
 		return err
 	}
 	if err != nil {
@@ -178,10 +174,10 @@ func (c *Candidate) freePort(ctx context.Context, own int, out io.Writer) error 
 	network, err := c.in.network()
 	if err != nil {
 		return err
-	} else if err := c.in.awaitOldVersions(ctx, own); err != nil { // the current one need not stop for those
+	} else if err := c.in.web.awaitOldVersions(ctx, own); err != nil { // the current one need not stop for those
 		return err
 	}
-	if port, contested := c.in.contestedPort(network, own); contested {
+	if port, contested := c.in.web.contestedPort(network, own); contested {
 		return c.stopFirst(ctx, network, out, fmt.Sprintf("The current version holds port %d, so it", port))
 	}
 	return nil
@@ -201,9 +197,9 @@ func (c *Candidate) stopFirst(ctx context.Context, n *network, out io.Writer, re
 // evict stops the current version, and stands in for a start of the app until the
 // candidate is promoted or abandoned. If it is abandoned, the current release boots again.
 func (c *Candidate) evict(ctx context.Context, n *network) error {
-	in, p := c.in, c.in.parts[app.Web]
+	in, p := c.in, &c.in.web
 	drain, release := drainLimit, func() {}
-	if current := in.running()[app.Web]; current != nil {
+	if current := in.web.current(); current != nil {
 		drain, release = current.awaitLull(ctx)
 	}
 	if err := context.Cause(ctx); err != nil {
@@ -211,16 +207,15 @@ func (c *Candidate) evict(ctx context.Context, n *network) error {
 		return err
 	}
 	in.mu.Lock()
-	old := in.unseat(n, drain)
-	c.standIn, c.evicted = newStandIn(), old != nil
+	old := in.web.unseat(n, drain)
+	c.standIn, c.evicted = p.reserve(), old != nil
 	if old != nil { // for the boot that follows if this is called off
 		p.predecessor = old.gone
 	}
-	p.start = c.standIn
 	in.mu.Unlock()
 	release()
-	in.closeIdle()
-	return in.awaitOldVersions(ctx, 0)
+	in.web.closeIdle()
+	return in.web.awaitOldVersions(ctx, 0)
 }
 
 // SetRelease retires the current version, and has the app's next start boot another release.
@@ -230,7 +225,7 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 		return // nothing can run in this instance
 	}
 	port, _ := service.FixedPort(release)
-	_, contested := in.contestedPort(network, port)
+	_, contested := in.web.contestedPort(network, port)
 	if in.lockAwake(in.ctx) != nil {
 		return
 	}
@@ -239,55 +234,46 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 	defer in.work.Done()
 	in.release, in.bundleDir = release, bundleDir
 	in.limitCPU(network.box, release)
-	if old := in.unseat(network, drainLimit); old != nil && contested {
-		in.parts[app.Web].predecessor = old.gone
+	if old := in.web.unseat(network, drainLimit); old != nil && contested {
+		in.web.predecessor = old.gone
 	}
 }
 
 // unseat is displace for a successor that does not run yet.
-func (in *Instance) unseat(n *network, drain time.Duration) *process {
-	old, p := in.displace(n, drain), in.parts[app.Web]
-	p.running, p.sealed = nil, SealedPart{Note: "it was stopped for a deploy"}
-	p.status.Note, p.status.Failure, p.backOff = p.sealed.Note, "", backOff{}
+func (a *appPart) unseat(n *network, drain time.Duration) *process {
+	old := a.displace(n, drain)
+	a.vacate(SealedPart{Note: "it was stopped for a deploy"})
+	a.status.Note, a.status.Failure, a.backOff = a.sealed.Note, "", backOff{}
 	return old
 }
 
-// newStandIn returns a start that does nothing. Those who wait for it look again when it is done.
-func newStandIn() *start {
-	return &start{cancel: func(error) {}, done: make(chan struct{}), err: errSuperseded}
-}
-
-// displace ends whatever the app part has: a start, an image or a process, which it
+// displace ends whatever the app has: a start, an image or a process, which it
 // returns. The caller holds mu, which displace may let go of for a while.
-func (in *Instance) displace(n *network, drain time.Duration) *process {
-	p := in.parts[app.Web]
-	if s := p.start; s != nil {
-		// Without a stand-in, those who wait for the start would begin the next before mu is ours again.
-		p.start = newStandIn()
+func (a *appPart) displace(n *network, drain time.Duration) *process {
+	if s := a.start; a.isAwaited() {
+		reservation := a.reserve() // or those who wait for the start would begin the next before mu is ours again
 		s.cancel(errSuperseded)
-		in.mu.Unlock()
+		a.in.mu.Unlock()
 		<-s.done
-		in.mu.Lock()
-		close(p.start.done)
-		p.start = nil
+		a.in.mu.Lock()
+		a.unreserve(reservation)
 	}
-	if ahead := p.ahead; ahead != nil && !ahead.taken.Swap(true) {
-		in.spawn(ahead.discard)
+	if ahead := a.ahead; ahead != nil && !ahead.taken.Swap(true) {
+		a.in.spawn(ahead.discard)
 	}
-	p.ahead = nil
+	a.ahead = nil
 	n.links.Reset(app.Web)
-	if p.running != nil {
-		in.retire(p.running, drain)
+	if a.isUp() {
+		a.retire(a.process, drain)
 	}
-	return p.running
+	return a.process
 }
 
 // stepDown lets those who waited for the stand-in look again. The caller holds mu.
 func (c *Candidate) stepDown() {
-	c.in.cache.forCandidate = false
+	c.in.cache.mode.forCandidate = false
 	if c.standIn != nil {
-		c.in.parts[app.Web].start = nil
-		close(c.standIn.done)
+		c.in.web.unreserve(c.standIn)
 	}
 }
 
@@ -303,7 +289,7 @@ func (c *Candidate) Abandon() {
 		c.stepDown()
 		c.in.mu.Unlock()
 		if c.evicted { // its workers must not wait for a request
-			c.in.wakeByLink(app.Web)
+			c.in.web.bringUp()
 		}
 	})
 }
@@ -314,26 +300,26 @@ func (c *Candidate) Promote() {
 	c.decided.Do(func() {
 		defer c.leave()
 		defer c.decideFolders(furnish.Current)
-		in, p := c.in, c.in.parts[app.Web]
+		in, p := c.in, &c.in.web
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.release, in.bundleDir = c.release, c.bundleDir
 		in.limitCPU(c.proc.net.box, c.release)
 		c.stepDown()
-		in.displace(c.proc.net, drainLimit)
+		in.web.displace(c.proc.net, drainLimit)
 		p.status = PartStatus{Note: "it was deployed", Asked: time.Now()}
 		c.proc.startWorkers()
-		in.install(app.Web, c.proc)
+		p.install(c.proc)
 	})
 }
 
 // retire stops an old version once it is drained. The caller holds mu.
-func (in *Instance) retire(old *process, drain time.Duration) {
+func (a *appPart) retire(old *process, drain time.Duration) {
 	old.drained, old.hurried = make(chan struct{}), make(chan struct{}, 1)
 	if len(old.dialled) == 0 {
 		close(old.drained)
 	}
-	in.spawn(func() {
+	a.in.spawn(func() {
 		select {
 		case <-old.drained:
 		case <-old.gone:

@@ -31,14 +31,14 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 		defer finishStderr(&err)
 	}
 	defer g.leave()
-	in.checkFilesOf(g.ctx, spec.Release)
+	in.web.checkFilesOf(g.ctx, spec.Release)
 	if spec.Starting != nil {
 		spec.Starting()
 	}
-	defer in.endBackOff()
-	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
-	program.yieldsFiles = in.isAheadOfApp(spec.Release) && !spec.Release.Overlap
-	program.isCandidate = in.isOnTrial(spec.Release)
+	defer in.web.endBackOff()
+	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.web.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
+	program.yieldsFiles = in.web.isBehind(spec.Release) && !spec.Release.Overlap
+	program.isCandidate = in.web.folders.isOnTrial(spec.Release)
 	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)
 }
 

@@ -24,13 +24,10 @@ const fetchPatience = 20 * time.Second
 // Kept returns the node's copies of the files that its images map.
 func (h *Host) Kept() *kept.Store { return h.kept }
 
-// keeping says how a program's files are kept. proc is called only once it has its sandbox.
-func (h *Host) keeping(p program, proc func() *process) capture.Keeping {
-	switch {
-	case p.imageRoot != "":
+// keeping says where a program's files are kept. A container image brings its own.
+func (h *Host) keeping(p program) capture.Keeping {
+	if p.imageRoot != "" {
 		return capture.Keeping{}
-	case p.volume == app.DB:
-		return capture.Keeping{Store: h.kept, Modules: postgresModules{h.kept, proc}}
 	}
 	return capture.Keeping{Store: h.kept}
 }
@@ -153,7 +150,7 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	if found, awake := h.instances.Load(id); awake {
 		in := found.(*Instance)
 		parts, outdated = in.sealedParts(), in.runsFormerFiles()
-		if db := in.running()[app.DB]; db != nil {
+		if db := in.db.current(); db != nil {
 			installed := h.KeepModules()
 			for server, seen := range db.modules {
 				files = append(files, kept.File{Digest: seen})
@@ -193,7 +190,7 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 	defer in.mu.Unlock()
 	parts := map[app.Part]SealedPart{}
 	for name, p := range in.parts {
-		if p.start == nil {
+		if !p.isAwaited() {
 			parts[name] = p.sealed
 		}
 	}
@@ -229,7 +226,7 @@ func (in *Instance) stopForRenewal(ctx context.Context) error {
 		return nil
 	}
 	for _, name := range app.Parts {
-		if err := in.stopFrozen(ctx, name, RenewalNote); err != nil {
+		if err := in.parts[name].stopFrozen(ctx, RenewalNote); err != nil {
 			return err
 		}
 	}

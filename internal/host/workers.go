@@ -33,7 +33,7 @@ func (p *process) startWorkers() {
 
 // Workers describes the app's workers, if it runs.
 func (in *Instance) Workers() (workers []app.WorkerStatus) {
-	proc := in.running()[app.Web]
+	proc := in.web.current()
 	if proc == nil || len(proc.Workers) == 0 {
 		return nil
 	}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"io/fs"
 	"path"
 	"slices"
@@ -80,18 +79,4 @@ func (p *process) showPersisted() error {
 		}
 	}
 	return p.cell.Bind(sources)
-}
-
-// attachVolumeForWake finds the persisted folders as the sleep has left them.
-func (p *process) attachVolumeForWake(ctx context.Context) error {
-	if err := p.attachVolume(ctx); err != nil {
-		return err
-	}
-	if p.volume == app.Web {
-		p.useFolders()
-	}
-	if err := p.showPersisted(); err != nil {
-		return &restoreError{err} // the app has removed one, which a boot makes again
-	}
-	return nil
 }

@@ -1,0 +1,189 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/service"
+)
+
+// webPorts is how many ports the versions of an app take turns on.
+const webPorts = 500
+
+// appPart is the user's program, with its workers. It alone has versions: beside the current
+// one, old ones may be leaving and a deploy's may be on trial. Its fields are guarded by Instance.mu.
+type appPart struct {
+	part
+	plain
+	folders persistedFolders
+
+	starts int // which choose the port
+	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
+	predecessor <-chan struct{}
+	// workersBegan is when a boot's workers were let start, which may be long after it was ready.
+	workersBegan time.Time
+}
+
+func (a *appPart) init(in *Instance) *part {
+	a.part = part{
+		in: in, name: app.Web, kind: a,
+		queueLimit:  4 * time.Second,        // the proxy must answer within 5 s
+		wholeWithin: 100 * time.Millisecond, // nobody knows what a request will touch
+	}
+	a.folders = persistedFolders{in: in, turn: make(chan struct{}, 1)}
+	sealed := in.spec.Sealed.Parts[app.Web]
+	if !sealed.Image.IsZero() && sealed.Version != in.spec.Release.Version {
+		sealed = SealedPart{Note: "its image was of an earlier release"}
+	}
+	return a.adopt(sealed)
+}
+
+func (a *appPart) program(port int) program { return a.programOf(a.in.release, a.in.bundleDir, port) }
+
+func (a *appPart) programOf(release app.Release, bundleDir string, port int) program {
+	server := a.in.host.opts.Programs.Web(a.withHome(release), port)
+	if release.HealthPath != "" {
+		server.HTTPProbe = service.BootProbe(a.hostName(), release.HealthPath)
+	}
+	return appProgram(server, string(app.Web), release, bundleDir)
+}
+
+// nextPort returns a port that no version of the app has. The caller holds mu.
+func (a *appPart) nextPort() int {
+	taken := map[int]bool{a.sealed.Port: true}
+	for proc := range a.in.processes {
+		taken[proc.Port] = true
+	}
+	// The ports go round, so one that was just handed out is safe before it is claimed.
+	for {
+		port := service.FirstWebPort + a.starts%webPorts
+		if a.starts++; !taken[port] {
+			return port
+		}
+	}
+}
+
+func (a *appPart) beforeStart(ctx context.Context) error {
+	_, err := a.findBundle(ctx)
+	return err
+}
+
+// findBundle returns the folder of the current release's files, which the instance may have begun without.
+func (a *appPart) findBundle(ctx context.Context) (string, error) {
+	a.in.mu.Lock()
+	dir := a.in.bundleDir
+	a.in.mu.Unlock()
+	if dir != "" || a.in.spec.FindBundle == nil {
+		return dir, nil
+	}
+	dir, err := a.in.spec.FindBundle(ctx)
+	if err != nil {
+		return "", bundleError{err}
+	}
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	a.in.bundleDir = cmp.Or(a.in.bundleDir, dir) // a deploy may have come between
+	return a.in.bundleDir, nil
+}
+
+// bundleError says that the current release's files are not to be had now.
+type bundleError struct{ error }
+
+func (e bundleError) Unwrap() error { return e.error }
+
+func (a *appPart) beforeBoot(ctx context.Context, s *start) error {
+	if err := a.awaitNeighbours(ctx, s, a.in.usedServers()); err != nil {
+		return err
+	}
+	a.checkFiles(ctx)
+	return nil
+}
+
+func (a *appPart) awaitNeighbours(ctx context.Context, s *start, names []app.Part) error {
+	return s.trace.time("neighbours", func() error { return a.in.ensureAll(ctx, names...) })
+}
+
+func (a *appPart) boot(ctx context.Context, s *start) (*process, error) {
+	proc, err := a.bootOnce(ctx, s)
+	if !errors.Is(err, errHasFiles) {
+		return proc, err
+	} else if err := a.awaitOldVersions(ctx, 0); err != nil {
+		return nil, err
+	}
+	return a.bootOnce(ctx, s)
+}
+
+func (a *appPart) bootOnce(ctx context.Context, s *start) (*process, error) {
+	in := a.in
+	in.mu.Lock()
+	program, predecessor := a.program(a.nextPort()), a.predecessor
+	release, isAlone := in.release, len(a.oldVersions()) == 0
+	in.mu.Unlock()
+	if predecessor != nil {
+		if err := in.wait(ctx, predecessor); err != nil {
+			return nil, err
+		}
+	}
+	s.forgetImage()
+	if err := a.clearWayFor(ctx, release); err != nil {
+		return nil, err
+	}
+	proc, err := in.newProcess(program, nil)
+	if err != nil {
+		return nil, err
+	}
+	proc.cell.Init.OutliveIf(proc.runsJobs)
+	a.startWorkersInTurn(proc)
+	boot := func() error { return s.bootBehindHold(proc, func() error { return proc.bootOnFreePort(ctx) }) }
+	if isAlone {
+		err = boot()
+	} else {
+		err = a.bootBeside(ctx, proc, release, boot)
+	}
+	if err != nil {
+		a.discard(proc)
+		return nil, err
+	}
+	return proc, nil
+}
+
+// clearWayFor settles all that a release must not find half done as it boots.
+func (a *appPart) clearWayFor(ctx context.Context, release app.Release) error {
+	in := a.in
+	if err := a.awaitFewOutlived(ctx); err != nil {
+		return err
+	}
+	if release.Untried && in.spec.RecordStart != nil {
+		if err := in.spec.RecordStart(release.Version); err != nil {
+			return err
+		}
+	}
+	if err := in.settleRestore(ctx); err != nil {
+		return err
+	}
+	return in.cache.fit(ctx)
+}
+
+// afterMount gives a new program its folders. It could not bind where an earlier one has left a socket.
+func (a *appPart) afterMount(ctx context.Context, proc *process) error {
+	if err := proc.furnishFolders(ctx); err != nil || a.in.spec.RemoveDeadSockets == nil {
+		return err
+	}
+	return a.in.spec.RemoveDeadSockets()
+}
+
+func (a *appPart) noteServing(proc *process) {
+	proc.cell.Init.OutliveIf(proc.runsJobs)
+	proc.overlap.serve()
+}
+
+func (a *appPart) spawnChores(proc *process) { a.in.spawn(proc.boundSessions) }
+
+func (a *appPart) afterExit(proc *process) (SealedPart, *os.File) {
+	defer a.admitWorkers()
+	return a.plain.afterExit(proc)
+}
