@@ -10,7 +10,7 @@ import "tidewell/internal/app"
 //	    reserve           ▼       serve     │ unreserve
 //	  (from those too) reserved ───────► overtaken
 //
-// A start that fails, and a reservation that ends, lead back to asleep or stopped. A deploy's version is served from any phase.
+// A start that fails, and a reservation that ends, lead back to asleep or stopped. A deploy's version is served without a start.
 type phase uint8
 
 const (
@@ -85,7 +85,7 @@ func (s *partState) finish(attempt *start) {
 	}
 }
 
-// serve makes proc the part's process, in place of any other.
+// serve makes proc the part's process, in place of any other. A start must have finished first.
 func (s *partState) serve(proc *process) {
 	if s.process, s.sealed = proc, (SealedPart{}); s.isAwaited() {
 		s.phase = overtaken

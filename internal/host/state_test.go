@@ -50,7 +50,7 @@ func TestAPartsPhaseSaysWhatItHasAfterAnyEvents(t *testing.T) {
 			}
 		},
 		"finish":     func(s *partState) { s.finish(attempt) },
-		"serve":      func(s *partState) { s.serve(&process{}) },
+		"serve":      func(s *partState) { s.finish(attempt); s.serve(&process{}) },
 		"crash":      func(s *partState) { s.vacate(SealedPart{}) },
 		"leave keys": func(s *partState) { s.vacate(imaged) },
 		"reserve":    func(s *partState) { s.reserve() },
