@@ -65,7 +65,7 @@ func TestAnAppWithASchedulerComesBackUnasked(t *testing.T) {
 	} {
 		t.Run(event, func(t *testing.T) {
 			t.Parallel()
-			c := harness.Start(t, harness.Options{})
+			c := harness.Start(t, harness.Options{Nodes: 4}) // for the drain
 			c.Deploy("timed", schedulerFolder(t, "node-cron"))
 			before := time.Now()
 			happen(c)

@@ -12,7 +12,7 @@ Status: fixed. Rank C.
 | Queued, and over 8 MiB | The error of its read was dropped | It counts as due while the workers start |
 | Due while the app does not boot | The wake was dropped, so as not to repeat for ever | The app is woken again after an hour, as is any failed app with workers |
 
-**Left.** [Two cases](../open/sidekiq-cron-gets-no-wake.md) are open. In an earlier release's image that has a password, only database 0 is read.
+**Left.** [Two cases](sidekiq-cron-gets-no-wake.md) were fixed later. In an earlier release's image that has a password, only database 0 is read.
 
 **Cost.** Three scans of the keys in place of one, [later made one again](large-cache-never-sleeps.md). A broken app with work to do wakes each hour.
 

@@ -10,7 +10,7 @@ Status: fixed. Rank B.
 | A `flock` was free after `close`, though its file was mapped | The mapping came from a description of its own | It comes from the one with the lock, if that is the only one open of the file |
 | `SO_PASSCRED` named a stranger | The builder sent all unread messages | A stand-in with the sender's pid does. The stub reads the credentials: seen from the node, the second save found a stand-in that had ended |
 
-Linux does not tell which description a mapping was made from, so the second fix is [a guess](../open/hidden-kernel-state.md). Refusing the state would have stopped every app with bbolt.
+Linux does not tell which description a mapping was made from, so the second fix was a guess, [which a lease now checks](hidden-kernel-state.md). Refusing the state would have stopped every app with bbolt.
 
 **Cost.** None for an app without such state.
 

@@ -1,0 +1,48 @@
+# Timed work: stay awake for what the node cannot foresee
+
+Topic: Saving and waking processes. An app with a scheduler library, or a worker of an unknown queue, does not sleep until its owner says that it may.
+
+**Problem.** A sleep froze every timer, and only BullMQ and Sidekiq got wakes. A Celery job that was due in 20 s ran at the next visit, and neither `deploy` nor `status` said a word.
+A nightly job of node-cron's or APScheduler's in a quiet app never met its time. The manual's "timers do not wake an app" did not help: nobody thinks of a library as a timer.
+
+**Decision.** Three things keep a stack awake, and one setting, `sleep_anyway`, overrules them all.
+
+| What | How it is known |
+|---|---|
+| A scheduler or a queue in the app's own process | A direct dependency in a manifest, from the list in `internal/app/schedulers` |
+| A worker of another queue, or a `clock:` line | More unfinished workers than processes that are seen to take from Sidekiq or BullMQ |
+| A sidekiq-cron rule that is not understood | Its text in Redis |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Wake for the process's next kernel timer | Not built. Every runtime has timers of its own, and node-cron before version 4 ticks each second, so the next timer says nothing about the next job |
+| Search the source for `setInterval` and its kind | Not built. It cannot tell a heartbeat from a job, and would end most apps' sleep |
+| Read lock files too | Not built. A package that a dependency brings is seldom the app's own timed work |
+| Detect in the client | Dropped at the design. It needs a new field in the request, which nodes of `53947997` refuse, and misses images, other clients and a restart |
+| Detect at the home, for each new release | Chosen. The list is kept in the release, so that every replica knows whom to revive |
+| Let the folder `/tmp/tidewell` vouch for a worker | The first trial. An app that only holds sleep off makes it too, and has promised nothing about wakes. It is also gone after each boot |
+| Let any BullMQ queue vouch for all workers | The first trial, and wrong both ways. It hid a Celery worker beside it. And a queue with no jobs is not visited, so an idle BullMQ app would not have slept |
+
+A BullMQ worker is now known by the name of its connection, and counted by the process that has that port. The server is left out.
+Our first test counted it: Node listens on IPv6, and only IPv4's sockets were read.
+
+## What staying awake means
+
+| After | The app |
+|---|---|
+| Its own crash | Boots at once, at most every 10 s, as beside workers. If it cannot boot it falls asleep, and is tried each hour |
+| Its node's death or restart | Is booted by a replica, within about 10 s |
+| A drain, a node's stop or `tidewell sleep` | Is sealed with a wake 10 s later. To refuse the order would bar maintenance, and to obey it for good would skip work in silence |
+| A rollback | Goes by that release's files and setting |
+| A fork | Sleeps, since its schedules are off. It must not cost memory for good |
+| The upgrade | Sleeps as before, until its next release. To wake all such apps at once could overfill the nodes, with nobody told why |
+
+**Cost.** Such an app takes its memory all day. Rails 8 lists `solid_queue` in every new app, so those stay awake even if they have no job. The setting that starts it in Puma is source, which we do not read.
+An app with Sidekiq costs a second scan of its keys before a sleep, for sidekiq-cron's namespaces.
+
+**Limits.** A bare timer, a library that is on no list, and a manifest below the app's top folder or missing from an image are not seen. Processes are counted, not matched to lines, so a line that starts two Sidekiqs vouches for another line.
+After its node's death, an app with workers and `--redis volatile` waits for a request, as before.
+
+**Tests.** `TestAnAppWithASchedulerStaysAwakeUntilItIsLetSleep`, `TestAnAppWithASchedulerComesBackUnasked`, and `internal/host/agenda_unforeseen_test.go`.
