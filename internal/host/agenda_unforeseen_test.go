@@ -45,7 +45,9 @@ func TestEachWorkerNeedsAProcessThatTakesFromBullMQ(t *testing.T) {
 		}
 		s.eval(code + "; 0")
 		clients += len(names)
-		eventually(t, "they wait", func() bool { return strings.Contains(s.redis("INFO").String(), fmt.Sprint("blocked_clients:", clients)) })
+		eventually(t, "they wait", func() bool {
+			return strings.Contains(s.redis("INFO").String(), fmt.Sprint("blocked_clients:", clients))
+		})
 	}
 	connect(true, "bull:cQ==", "bull:cQ==")
 	connect(true, "bull:cQ==:qe", "bull:b3RoZXI=")
