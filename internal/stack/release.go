@@ -73,3 +73,11 @@ func (v Visit) Conclude(ctx context.Context, cause error) (_ ledger.State, final
 	state, err := s.manager.Confirmed(ctx, s.ID)
 	return state, err == nil && !state.Holds(s.Tenure().Epoch())
 }
+
+// SettleSchedulers leaves them out where the log would, so that the app does not stay awake before its owner can give sleep_anyway.
+func (v Visit) SettleSchedulers(release app.Release) app.Release {
+	if v.user.Tenure().Level() < format.Seven {
+		release.Schedulers = nil
+	}
+	return release
+}

@@ -38,6 +38,7 @@ Our first test counted it: Node listens on IPv6, and only IPv4's sockets were re
 | A rollback | Goes by that release's files and setting |
 | A fork | Sleeps, since its schedules are off. It must not cost memory for good |
 | The upgrade | Sleeps as before, until its next release. To wake all such apps at once could overfill the nodes, with nobody told why |
+| A deploy amid the upgrade | Sleeps, and the deploy says so. At first only the record lost the list: the running app stayed awake, while `sleep_anyway` was refused |
 
 **Cost.** Such an app takes its memory all day. Rails 8 lists `solid_queue` in every new app, so those stay awake even if they have no job. The setting that starts it in Puma is source, which we do not read.
 An app with Sidekiq costs a second scan of its keys before a sleep, for sidekiq-cron's namespaces.

@@ -9,7 +9,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/app/schedulers"
-	"tidewell/internal/format"
 )
 
 // findSchedulers looks at every new release, so that a restart or a rollback also serves files that an earlier Tidewell took.
@@ -33,11 +32,11 @@ func (a *API) findSchedulers(ctx context.Context, id app.ID, r app.Release) ([]s
 	return schedulers.In(files.FS(), folder, len(r.WithOff().Workers) > 0), nil
 }
 
-// explainAwake tells the user of a release that was recorded at that level what keeps it from sleeping.
-func explainAwake(r app.Release, level format.Level, out io.Writer) {
+// explainAwake tells the user what keeps the recorded release r from sleeping.
+func explainAwake(planned, r app.Release, out io.Writer) {
 	switch {
-	case r.StaysAwake() && level < format.Seven:
-		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` keeps it awake.\n", r.Schedulers[0])
+	case planned.StaysAwake() && !r.StaysAwake():
+		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` keeps it awake.\n", planned.Schedulers[0])
 	case r.StaysAwake():
 		fmt.Fprintf(out, "The app stays awake, since %s.\n", r.WhyAwake())
 	case len(r.Workers) > 0 && !r.SleepAnyway:

@@ -168,8 +168,8 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		if err != nil && first {
 			a.undoCreate(call.Context(), call.id)
 		}
-		if state, unknown := a.Stacks.Peek(call.id); err == nil && unknown == nil {
-			explainAwake(planned, state.Level, out)
+		if err == nil {
+			explainAwake(planned, release, out)
 		}
 		return client.End{Version: release.Version, URL: a.url(call)}, err
 	})

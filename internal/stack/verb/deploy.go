@@ -68,7 +68,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	if err != nil {
 		return app.Release{}, err
 	}
-	next = v.SettleHome(next)
+	next = v.SettleSchedulers(v.SettleHome(next))
 	if err := cmp.Or(service.CheckPort(next), v.AcceptsRelease(next)); err != nil {
 		return app.Release{}, err
 	}
