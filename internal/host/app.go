@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/deploy"
 	"tidewell/internal/host/service"
 )
 
@@ -42,14 +44,17 @@ func (a *appPart) init(in *Instance) *part {
 	return a.adopt(sealed)
 }
 
-func (a *appPart) program(port int) program { return a.programOf(a.in.release, a.in.bundleDir, port) }
+func (a *appPart) program(port int) program {
+	return appProgram(a.Service(a.in.release, port), string(app.Web), a.in.release, a.in.bundleDir)
+}
 
-func (a *appPart) programOf(release app.Release, bundleDir string, port int) program {
+// Service returns a release's server, on that port unless it has its own.
+func (a *appPart) Service(release app.Release, port int) service.Service {
 	server := a.in.host.opts.Programs.Web(a.withHome(release), port)
 	if release.HealthPath != "" {
-		server.HTTPProbe = service.BootProbe(a.hostName(), release.HealthPath)
+		server.HTTPProbe = service.BootProbe(a.HostName(), release.HealthPath)
 	}
-	return appProgram(server, string(app.Web), release, bundleDir)
+	return server
 }
 
 // nextPort returns a port that no version of the app has. The caller holds mu.
@@ -68,12 +73,12 @@ func (a *appPart) nextPort() int {
 }
 
 func (a *appPart) beforeStart(ctx context.Context) error {
-	_, err := a.findBundle(ctx)
+	_, err := a.FindBundle(ctx)
 	return err
 }
 
-// findBundle returns the folder of the current release's files, which the instance may have begun without.
-func (a *appPart) findBundle(ctx context.Context) (string, error) {
+// FindBundle returns the folder of the current release's files, which the instance may have begun without.
+func (a *appPart) FindBundle(ctx context.Context) (string, error) {
 	a.in.mu.Lock()
 	dir := a.in.bundleDir
 	a.in.mu.Unlock()
@@ -99,7 +104,7 @@ func (a *appPart) beforeBoot(ctx context.Context, s *start) error {
 	if err := a.awaitNeighbours(ctx, s, a.in.usedServers()); err != nil {
 		return err
 	}
-	a.checkFiles(ctx)
+	a.CheckFiles(ctx, a.in.currentRelease())
 	return nil
 }
 
@@ -109,7 +114,7 @@ func (a *appPart) awaitNeighbours(ctx context.Context, s *start, names []app.Par
 
 func (a *appPart) boot(ctx context.Context, s *start) (*process, error) {
 	proc, err := a.bootOnce(ctx, s)
-	if !errors.Is(err, errHasFiles) {
+	if !errors.Is(err, deploy.ErrHasFiles) {
 		return proc, err
 	} else if err := a.awaitOldVersions(ctx, 0); err != nil {
 		return nil, err
@@ -162,10 +167,10 @@ func (a *appPart) clearWayFor(ctx context.Context, release app.Release) error {
 			return err
 		}
 	}
-	if err := in.settleRestore(ctx); err != nil {
+	if err := in.SettleRestore(ctx); err != nil {
 		return err
 	}
-	return in.cache.fit(ctx)
+	return in.cache.Fit(ctx)
 }
 
 // afterMount gives a new program its folders. It could not bind where an earlier one has left a socket.
@@ -186,4 +191,21 @@ func (a *appPart) spawnChores(proc *process) { a.in.spawn(proc.boundSessions) }
 func (a *appPart) afterExit(proc *process) (SealedPart, *os.File) {
 	defer a.admitWorkers()
 	return a.plain.afterExit(proc)
+}
+
+// WhilePaused calls snapshot with the app's processes stopped, if they can be. The caller is a guest.
+func (a *appPart) WhilePaused(ctx context.Context, snapshot func(context.Context) error) error {
+	defer a.in.traffic.putOffSurveys()()
+	a.in.sleepMu.Lock()
+	defer a.in.sleepMu.Unlock()
+	if proc := a.current(); proc != nil {
+		switch err := proc.freeze(ctx); {
+		case isUnsupported(err) || err != nil && proc.leaving(): // the snapshot is what a power cut would leave
+			a.in.log.Printf("the app runs on during its backup: %v", err)
+		case err != nil:
+			return fmt.Errorf("pause the app: %w", err)
+		}
+		defer proc.thaw()
+	}
+	return snapshot(ctx)
 }

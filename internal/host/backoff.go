@@ -49,36 +49,30 @@ func (p *process) blame(err error) error {
 	return programError{err, p.source}
 }
 
-func isFaultOf(name app.Part, err error) bool {
+// IsAtFault reports whether a start has failed through the part's own program.
+func (p *part) IsAtFault(err error) bool {
 	failed, ok := errors.AsType[programError](err)
-	return ok && failed.source == string(name)
+	return ok && failed.source == string(p.name)
 }
 
 // noteFailure makes a pause only for the app's own failures, but a damaged release can fail a start earlier too.
 func (a *appPart) noteFailure(err error) {
 	if !errors.Is(err, pace.ErrBusy) {
-		if isFaultOf(app.Web, err) {
+		if a.IsAtFault(err) {
 			a.backOff.fail(err, time.Now())
 		}
-		a.in.host.reportFailedBoot(a.in.spec.ID, a.in.release)
+		a.ReportFailedBoot(a.in.release)
 	}
 	a.revive(a.status.Asked)
 }
 
-func (h *Host) reportFailedBoot(id app.ID, release app.Release) {
-	if h.opts.BootFailed != nil {
-		go h.opts.BootFailed(id, release)
+func (a *appPart) ReportFailedBoot(release app.Release) {
+	if tell := a.in.host.opts.BootFailed; tell != nil {
+		go tell(a.in.spec.ID, release)
 	}
 }
 
-func (a *appPart) checkFiles(ctx context.Context) {
-	a.in.mu.Lock()
-	release := a.in.release
-	a.in.mu.Unlock()
-	a.checkFilesOf(ctx, release)
-}
-
-func (a *appPart) checkFilesOf(ctx context.Context, release app.Release) {
+func (a *appPart) CheckFiles(ctx context.Context, release app.Release) {
 	if check := a.in.host.opts.CheckFiles; check != nil {
 		check(ctx, a.in.spec.ID, release)
 	}

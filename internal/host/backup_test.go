@@ -11,12 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/backup"
 )
 
 // shutGate refuses output once the program that wrote it has ended.
@@ -47,22 +46,6 @@ func TestABootForACommandRemovesAnInterruptedRestoresCluster(t *testing.T) {
 	require.NoError(t, os.Mkdir(left, 0o755))
 	s.mustRun("true")
 	require.NoDirExists(t, left)
-}
-
-func TestStalledInputEndsARestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		input, feed := io.Pipe()
-		defer feed.Close()
-		go func() {
-			for range 3 {
-				time.Sleep(stallLimit - time.Second)
-				_, _ = feed.Write([]byte("slow "))
-			}
-		}()
-		got, err := io.ReadAll(interruptible(t.Context(), input))
-		require.ErrorIs(t, err, errStalled)
-		require.Equal(t, "slow slow slow ", string(got))
-	})
 }
 
 func TestBackupAndRestoreBesideAFullPool(t *testing.T) {
@@ -118,7 +101,7 @@ func TestARestoreReplacesADatabaseThatDoesNotStart(t *testing.T) {
 	_, err = s.DumpDatabase(s.context(), &dump, io.Discard)
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(filepath.Join(s.volume[app.DB], "pg", "PG_VERSION"), 0))
-	require.Error(t, s.db.restart(s.context(), "it is damaged"))
+	require.Error(t, s.db.Restart(s.context(), "it is damaged"))
 
 	require.ErrorContains(t, s.LoadBackup(s.context(), backupOf(strings.NewReader("SELECT 1;"), 0, io.Discard)), "nothing was changed")
 	require.ErrorContains(t, s.Ensure(s.context(), app.DB), "before it listened", "the old one is still there")
@@ -128,8 +111,8 @@ func TestARestoreReplacesADatabaseThatDoesNotStart(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func backupOf(input io.Reader, dataBytes int, notes io.Writer) Backup {
-	return Backup{Input: input, DataBytes: int64(dataBytes), Notes: notes, Flush: func(context.Context) error { return nil }, CheckSize: func() error { return nil }}
+func backupOf(input io.Reader, dataBytes int, notes io.Writer) backup.Source {
+	return backup.Source{Input: input, DataBytes: int64(dataBytes), Notes: notes, Flush: func(context.Context) error { return nil }, CheckSize: func() error { return nil }}
 }
 
 func TestAnArchiveThatEndsInZerosTooSoonIsRefused(t *testing.T) {

@@ -81,7 +81,7 @@ func (in *Instance) Blockages() (found []sandbox.Blockage) {
 func (in *Instance) busyStarting() string {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if len(in.guests) > 0 {
+	if !in.guests.IsEmpty() {
 		return "a deploy or a one-off command is running"
 	}
 	for name, p := range in.parts {

@@ -49,6 +49,12 @@ func (c *redisPart) durability() (is, wanted bool) {
 	return mode.durable, mode.obstacle == nil && (mode.forCandidate || c.mustBeDurable(release, mode.durable))
 }
 
+// IsDurable must follow a Spend.
+func (c *redisPart) IsDurable() bool {
+	is, _ := c.durability()
+	return is
+}
+
 // keepVolatile calls off a change to durable, and reports whether one was due.
 func (c *redisPart) keepVolatile(why error) bool {
 	if is, wanted := c.durability(); is || !wanted {
@@ -113,9 +119,9 @@ func (p *process) settleCache(ctx context.Context) error {
 	return nil
 }
 
-// fit restarts the cache, with its keys, if it is to become durable or to cease to be.
+// Fit restarts the cache, with its keys, if it is to become durable or to cease to be.
 // The app must not run, as it would lose its connections. Its old versions are waited for.
-func (c *redisPart) fit(ctx context.Context) error {
+func (c *redisPart) Fit(ctx context.Context) error {
 	select {
 	case c.fitting <- struct{}{}: // stops of one process must not overlap
 		defer func() { <-c.fitting }()
@@ -152,22 +158,21 @@ func (c *redisPart) fit(ctx context.Context) error {
 	}
 }
 
-// prepareCache makes the cache durable before a candidate that needs it so can take a job. stopFirst ends the current version.
-func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason string) error) error {
-	in := c.in
-	if !queuesJobs(c.release) {
+// PrepareFor makes the cache durable before a candidate that needs it so can take a job. stopApp ends the current version.
+func (c *redisPart) PrepareFor(ctx context.Context, next app.Release, stopApp func(reason string) error) error {
+	if !queuesJobs(next) {
 		return nil
-	} else if !in.cache.mustBeDurable(c.release, false) {
-		return in.Ensure(ctx, app.Cache)
+	} else if !c.mustBeDurable(next, false) {
+		return c.Ensure(ctx)
 	}
-	if is, _ := in.cache.durability(); !is {
-		if err := stopFirst("Redis restarts with its keys to become durable, so the current version"); err != nil {
+	if !c.IsDurable() {
+		if err := stopApp("Redis restarts with its keys to become durable, so the current version"); err != nil {
 			return err
 		}
 	}
-	in.cache.changeMode(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
-	err := in.cache.fit(ctx)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return cmp.Or(err, in.cache.mode.obstacle)
+	c.changeMode(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
+	err := c.Fit(ctx)
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	return cmp.Or(err, c.mode.obstacle)
 }

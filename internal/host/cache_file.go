@@ -87,23 +87,23 @@ func (c *redisPart) emptyVolume(ctx context.Context) {
 	_ = c.tendVolume(ctx, service.RedisFileRemover())
 }
 
-// giveUpBrokenFile is the way out for a file that Redis refuses. Only a release that asks for a volatile cache takes it.
-func (c *redisPart) giveUpBrokenFile(ctx context.Context, next app.Release) error {
-	if next.Redis != app.RedisVolatile || !errors.Is(c.in.Ensure(ctx, app.Cache), ErrCacheFile) {
+// GiveUpBrokenFile is the way out for a file that Redis refuses. Only a release that asks for a volatile cache takes it.
+func (c *redisPart) GiveUpBrokenFile(ctx context.Context, next app.Release) error {
+	if next.Redis != app.RedisVolatile || !errors.Is(c.Ensure(ctx), ErrCacheFile) {
 		return nil
 	}
 	g, err := c.in.addGuest(ctx)
 	if err != nil {
 		return err
 	}
-	defer g.leave()
+	defer g.Leave()
 	defer c.unlimit()()
-	if err := c.tendVolume(g.ctx, service.RedisFileKeeper()); err != nil {
+	if err := c.tendVolume(g.Context(), service.RedisFileKeeper()); err != nil {
 		return fmt.Errorf("keep the file of %s aside: %w", app.Cache, err)
 	}
 	c.in.log.Printf("%s starts empty, as the release asks for a volatile one and its file does not load; the file is kept aside", app.Cache)
 	c.changeMode(func(mode *cacheMode) { mode.forsaken = true })
 	defer c.changeMode(func(mode *cacheMode) { mode.forsaken = false })
-	_ = c.in.Ensure(ctx, app.Cache) // it may only join a boot that began before
-	return c.in.Ensure(ctx, app.Cache)
+	_ = c.Ensure(ctx) // it may only join a boot that began before
+	return c.Ensure(ctx)
 }

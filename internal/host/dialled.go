@@ -1,10 +1,16 @@
 package host
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net"
+	"sync"
 	"sync/atomic"
+
+	"tidewell/internal/wait"
 )
 
 var errEndedByForce = errors.New("the app was stopped or killed")
@@ -48,4 +54,59 @@ func (c *dialledConn) IsHeld() bool { return c.to.net.box.HoldsOtherEnd(c.TCPCon
 func (c *dialledConn) Close() error {
 	defer c.release()
 	return c.TCPConn.Close()
+}
+
+// dial connects to the process, unless a newer version has taken its place, or may have during a hold.
+func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
+	closed := make(chan struct{})
+	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
+	var uncut context.Context
+	p.in.mu.Lock()
+	if held := p.held; held != nil && !wait.Closed(held) {
+		p.in.mu.Unlock()
+		return nil, wait.On(ctx, held) == nil, context.Cause(ctx)
+	}
+	if retired = p.drained != nil; !retired {
+		uncut, p.dialled[closed] = context.WithCancel(context.Background())
+	}
+	p.in.mu.Unlock()
+	if retired {
+		return nil, true, nil
+	}
+	kills := p.cell.MemoryKills()
+	dial := p.net.box.Dial
+	if p.isOfApp() && !p.predatesProxy {
+		dial = p.net.box.DialAsProxy
+	}
+	tcp, err := dial(ctx, p.Port)
+	if err != nil {
+		hangUp()
+		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
+	}
+	dialled := &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}
+	context.AfterFunc(uncut, func() { _ = dialled.Close() })
+	return dialled, false, nil
+}
+
+func (p *process) hangUp(closed chan struct{}) {
+	p.in.mu.Lock()
+	defer p.in.mu.Unlock()
+	close(closed)
+	if delete(p.dialled, closed); len(p.dialled) == 0 && p.drained != nil {
+		close(p.drained)
+	}
+}
+
+// cutDialled closes the node's connections to a process, such as those of tunnels.
+func (p *process) cutDialled(ctx context.Context) error {
+	p.in.mu.Lock()
+	dialled := maps.Clone(p.dialled)
+	p.in.mu.Unlock()
+	for closed, cut := range dialled {
+		cut()
+		if err := wait.On(ctx, closed); err != nil {
+			return err
+		}
+	}
+	return nil
 }

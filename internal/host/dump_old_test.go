@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/backup"
 )
 
 func TestAnOlderDatabaseIsBackedUpBesideAGrantOnceItHasRestarted(t *testing.T) {
@@ -18,10 +19,13 @@ func TestAnOlderDatabaseIsBackedUpBesideAGrantOnceItHasRestarted(t *testing.T) {
 	_, err := s.database().Exec(s.context(), ballast)
 	require.NoError(t, err)
 	onVolume := func(script string) {
-		require.NoError(t, s.backupStep(s.context(), app.DB, nil, nil, "sh", "-ec", script))
+		var output bytes.Buffer
+		status, err := s.runGuest(s.context(), program{Service: s.host.opts.Programs.BackupStep("sh", "-ec", script), source: "backup", volume: app.DB}, nil, nil, &output)
+		require.NoError(t, err)
+		require.Zero(t, status, output.String())
 	}
 	onVolume("echo 'host all postgres 127.0.0.0/8 trust' >>/data/pg/pg_hba.conf")
-	require.NoError(t, s.db.restart(s.context(), "the test"))
+	require.NoError(t, s.db.Restart(s.context(), "the test"))
 	onVolume("psql -U postgres -c 'ALTER FUNCTION tidewell_check_schemas RENAME TO gone'; rm /data/pg/has_schema_check")
 
 	var dump bytes.Buffer
@@ -34,8 +38,8 @@ func TestAnOlderDatabaseIsBackedUpBesideAGrantOnceItHasRestarted(t *testing.T) {
 		}))), io.Discard)
 		return err
 	}
-	require.ErrorIs(t, dumpBesideGrant(), ErrMigrated)
-	require.NoError(t, s.db.restart(s.context(), "the test"))
+	require.ErrorIs(t, dumpBesideGrant(), backup.ErrMigrated)
+	require.NoError(t, s.db.Restart(s.context(), "the test"))
 	require.NoError(t, dumpBesideGrant())
 	require.False(t, bytes.Contains(dump.Bytes(), []byte("tidewell_check_schemas")))
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/host/backup"
 )
 
 // meddler runs a migration when the dump has begun to arrive, and holds back its rows meanwhile.
@@ -62,7 +64,7 @@ func TestADumpFailsIfItsRowsWereReadUnderAnotherCatalog(t *testing.T) {
 	}
 	exec("CREATE TABLE audit AS SELECT 'ticket'::regclass, 'english'::regconfig")
 	assert.NoError(t, dumpBeside("CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2"), "no row names a function")
-	assert.ErrorIs(t, dumpBeside("ALTER INDEX jobs_pkey RENAME TO jobs_key"), ErrMigrated)
+	assert.ErrorIs(t, dumpBeside("ALTER INDEX jobs_pkey RENAME TO jobs_key"), backup.ErrMigrated)
 	exec("CREATE TABLE named AS SELECT 'f'::regproc AS handler")
 	assert.ErrorContains(t, dumpBeside("ALTER FUNCTION f RENAME TO x; ALTER FUNCTION g RENAME TO f; ALTER FUNCTION x RENAME TO g"), "changed during the dump")
 }
@@ -115,7 +117,7 @@ func TestADumpThatCouldNotBeTriedSaysSo(t *testing.T) {
 	about, err := s.DumpDatabase(s.context(), io.Discard, io.Discard)
 	require.NoError(t, err)
 	require.False(t, about.Untried)
-	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
+	trials := filepath.Join(s.host.opts.Dir, backup.TrialsFolder)
 	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1m"))
 	defer func() { require.NoError(t, unix.Unmount(trials, unix.MNT_DETACH)) }()
 	about, err = s.DumpDatabase(s.context(), io.Discard, io.Discard)
@@ -126,7 +128,7 @@ func TestADumpThatCouldNotBeTriedSaysSo(t *testing.T) {
 func TestADumpIsTriedInMemoryIfTheDiskHasNoRoom(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{TrialMemoryBytes: 48 << 20})
-	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
+	trials := filepath.Join(s.host.opts.Dir, backup.TrialsFolder)
 	require.NoError(t, os.MkdirAll(trials, 0o700))
 	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1m"))
 	defer func() { require.NoError(t, unix.Unmount(trials, unix.MNT_DETACH)) }()
@@ -140,7 +142,7 @@ func TestADumpIsTriedInMemoryIfTheDiskHasNoRoom(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, untried)
 	_, err = dumpAfter("CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1 / 9")
-	require.ErrorIs(t, err, errWouldNotRestore)
+	require.ErrorIs(t, err, backup.ErrWouldNotRestore)
 	untried, err = dumpAfter("DROP TABLE t; CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 30000)")
 	require.NoError(t, err)
 	require.True(t, untried)
@@ -150,7 +152,7 @@ func TestATrialLeavesRoomForTheLargestVolumeThatHasAny(t *testing.T) {
 	t.Parallel()
 	var neighbour atomic.Int64
 	s := puppetStack(t, Options{TrialMemoryBytes: 1 << 20, VolumeSizes: func() []int64 { return []int64{1 << 20, neighbour.Load()} }})
-	trials := filepath.Join(s.host.opts.Dir, trialsFolder)
+	trials := filepath.Join(s.host.opts.Dir, backup.TrialsFolder)
 	require.NoError(t, os.MkdirAll(trials, 0o700))
 	require.NoError(t, unix.Mount("", trials, "tmpfs", 0, "size=1g"))
 	defer func() { require.NoError(t, unix.Unmount(trials, unix.MNT_DETACH)) }()

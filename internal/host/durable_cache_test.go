@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/deploy"
 	"tidewell/internal/host/service"
 )
 
@@ -49,7 +50,7 @@ func (s *cacheStack) reopenAs(mode string) {
 	s.spec.Sealed = Sealed{}
 }
 
-func (s *cacheStack) try(mode string) (*Candidate, error) {
+func (s *cacheStack) try(mode string) (*deploy.Candidate, error) {
 	release := s.spec.Release
 	release.Version, release.Redis = 2, mode
 	return s.Replace(s.context(), release, s.spec.BundleDir, nil, nil)

@@ -3,23 +3,16 @@ package host
 import (
 	"context"
 	"fmt"
-	"io/fs"
-	"math"
-	"os"
-	"strings"
 	"time"
 
-	"tidewell/internal/store/confined"
+	"tidewell/internal/host/footprint"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
 
 const (
-	measureEvery = time.Second
 	// A look at the disk is cheap, and also sees files that are open but deleted.
 	lookAtDiskEvery = 50 * time.Millisecond
-	// Within these, every path in a build's folder can be measured.
-	maxBuildDepth, maxBuildPathBytes = 256, 3500
 )
 
 // whileWithin returns a context that ends once dir fails checkFolder, or too much of its disk has been
@@ -27,7 +20,7 @@ const (
 func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for wait.For(ctx, measureEvery) {
+		for wait.For(ctx, footprint.Every) {
 			if err := checkFolder(dir, limitBytes); err != nil {
 				cancel(fmt.Errorf("%w and was killed", err))
 			}
@@ -48,31 +41,9 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 
 // checkFolder fails for a build's folder that is too large or too deep.
 func checkFolder(dir string, limitBytes int64) error {
-	total, err := folderBytes(dir)
+	total, err := footprint.Of(dir)
 	if err == nil && total > limitBytes {
 		return fmt.Errorf("the build passed the app's disk limit of %d MiB", limitBytes>>20)
 	}
 	return err
-}
-
-// folderBytes counts the holes in files, which a release does not keep. It passes over what changes under it.
-func folderBytes(dir string) (total int64, _ error) {
-	const entryBytes = 4096
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return 0, err
-	}
-	defer root.Close()
-	err = fs.WalkDir(confined.FS(root), ".", func(name string, entry fs.DirEntry, err error) error {
-		if len(name) >= maxBuildPathBytes || strings.Count(name, "/") >= maxBuildDepth {
-			return fmt.Errorf("the build passed the limit of %d nested folders or %d bytes in a path", maxBuildDepth, maxBuildPathBytes)
-		}
-		if err == nil {
-			if info, err := entry.Info(); err == nil {
-				total += min(max(info.Size(), entryBytes), math.MaxInt64-total)
-			}
-		}
-		return nil
-	})
-	return total, err
 }

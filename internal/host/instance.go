@@ -13,11 +13,18 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/applog"
+	"tidewell/internal/host/backup"
+	"tidewell/internal/host/deploy"
+	"tidewell/internal/host/guest"
 )
 
 // Instance is one stack on this machine for one epoch: three parts, what they share, and the guests beside them.
 // Only a start makes a part run, and none begins while the instance is frozen.
 type Instance struct {
+	// These two add the methods for deploys, and for backups and restores.
+	*deploy.Deployer
+	*backup.Keeper
+
 	host *Host
 	spec Spec
 	log  *applog.Log
@@ -40,17 +47,14 @@ type Instance struct {
 	opened    *network // made on first use
 
 	// sleepMu is held by Freeze, Save and Thaw. It comes before mu.
-	sleepMu   sync.Mutex
-	staging   staging
-	trialTurn chan struct{} // holds a token while a backup is tried
+	sleepMu sync.Mutex
 
 	// mu guards the parts too, so that a freeze finds all three at rest at one moment.
 	mu        sync.Mutex
 	release   app.Release
 	bundleDir string
 	processes map[*process]struct{} // the parts', and every other that has a sandbox
-	guests    map[*guest]struct{}   // which rule out a freeze
-	refusals  map[*error]struct{}   // why no guest is admitted, for each caller of EndGuests
+	guests    *guest.List           // which rule out a freeze
 	thawed    chan struct{}         // not nil while frozen; closed by Thaw
 	traffic   traffic
 	wishes    wishes // as NextWake last found them
@@ -65,18 +69,16 @@ func (h *Host) Start(spec Spec) (*Instance, error) {
 	in := &Instance{
 		host:      h,
 		spec:      spec,
-		trialTurn: make(chan struct{}, 1),
 		log:       h.logs.Open(spec.ID),
 		release:   spec.Release,
 		bundleDir: spec.BundleDir,
 		processes: map[*process]struct{}{},
-		guests:    map[*guest]struct{}{},
-		refusals:  map[*error]struct{}{},
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.uid, in.releaseUID = h.uids.lease(spec.ID)
 
-	in.traffic.in = in
+	in.traffic.in, in.guests = in, guest.NewList(&in.mu, in.wait)
+	in.Deployer, in.Keeper = in.newDeployer(), in.newBackupKeeper()
 	in.parts = map[app.Part]*part{app.Web: in.web.init(in), app.DB: in.db.init(in), app.Cache: in.cache.init(in)}
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -224,6 +226,12 @@ func (in *Instance) Kill() {
 		in.releaseUID()
 		in.host.instances.CompareAndDelete(in.spec.ID, in)
 	})
+}
+
+func (in *Instance) currentRelease() app.Release {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.release
 }
 
 // running returns the processes of the parts that run or are frozen.

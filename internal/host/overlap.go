@@ -2,17 +2,14 @@ package host
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/deploy"
 	"tidewell/internal/wait"
 )
-
-// errHasFiles means that a version cannot boot until all others have left.
-var errHasFiles = errors.New("the app has files in /data")
 
 // overlap watches a version that boots beside others, which it may while /data has no files. The first file
 // makes the volume one side's. The other may have found it empty, and is fenced: it can change no file from then on.
@@ -32,27 +29,27 @@ type overlap struct {
 	fenced  []*process
 }
 
-// hasFiles reports whether the app has files that two versions must not share.
-func (a *appPart) hasFiles(ctx context.Context, release app.Release) (bool, error) {
+// HasFiles reports whether the app has files that two versions must not share.
+func (a *appPart) HasFiles(ctx context.Context, release app.Release) (bool, error) {
 	if release.Overlap || a.in.spec.HasFiles == nil {
 		return false, nil
 	}
 	return a.in.spec.HasFiles(ctx)
 }
 
-// bootBeside calls boot for a version that others may run beside. After errHasFiles the process is of no use.
+// bootBeside calls boot for a version that others may run beside. After deploy.ErrHasFiles the process is of no use.
 func (a *appPart) bootBeside(ctx context.Context, proc *process, release app.Release, boot func() error) error {
 	if release.Overlap || a.in.spec.GuardFiles == nil {
 		return boot()
 	}
 	o := &overlap{fresh: proc, lost: make(chan struct{})}
 	proc.overlap, o.recall = o, a.in.spec.GuardFiles(o.mayChange)
-	hasFiles, err := a.hasFiles(ctx, release)
+	hasFiles, err := a.HasFiles(ctx, release)
 	if err == nil && !hasFiles {
 		err = boot()
 	}
 	if hasFiles || o.isLost() {
-		return errHasFiles
+		return deploy.ErrHasFiles
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -38,6 +39,15 @@ func (p *part) adopt(sealed SealedPart) *part {
 	p.status.Note = sealed.Note
 	return p
 }
+
+// Ensure is that of Instance.
+func (p *part) Ensure(ctx context.Context) error {
+	_, err := p.ensure(ctx)
+	return err
+}
+
+// Dial is that of Instance.
+func (p *part) Dial(ctx context.Context) (net.Conn, error) { return p.in.Dial(ctx, p.name) }
 
 // ensure returns the part's process once it accepts connections. See Instance.Ensure.
 func (p *part) ensure(ctx context.Context) (*process, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"tidewell/internal/app"
@@ -167,18 +166,6 @@ func (f *persistedFolders) tellOfLive(job *furnish.Job) {
 	job.Live = f.in.release.Bundle
 }
 
-// liveFiles returns the current release's folder, if it is at hand and laid out as the candidate's.
-// Without it, a folder of format 5 that is in doubt counts as the app's.
-func (c *Candidate) liveFiles(ctx context.Context) string {
-	c.in.mu.Lock()
-	isAlike := c.in.release.OwnRoot == c.release.OwnRoot
-	c.in.mu.Unlock()
-	if dir, err := c.in.web.findBundle(ctx); err == nil && isAlike {
-		return dir
-	}
-	return ""
-}
-
 func (p *process) standing() furnish.Standing {
 	p.in.mu.Lock()
 	defer p.in.mu.Unlock()
@@ -189,66 +176,4 @@ func (p *process) standing() furnish.Standing {
 		return furnish.Current
 	}
 	return furnish.Other
-}
-
-// prepareFolders puts aside what the app's own folders cannot take. If another folder's files must change, the candidate gets the volume alone.
-func (c *Candidate) prepareFolders(ctx context.Context, n *network, out io.Writer) error {
-	in := c.in
-	if out == nil {
-		out = io.Discard
-	}
-	if len(c.release.Persist) == 0 {
-		return nil
-	} else if err := c.followOnVolume(ctx, furnish.OnTrial, out); !errors.Is(err, furnish.ErrNotAlone) {
-		return err
-	} else if err := in.web.folders.awaitCommands(ctx, out); err != nil { // while the current version still serves
-		return err
-	} else if err := c.stopFirst(ctx, n, out, "The release changes the files of a persisted folder, so the current version"); err != nil {
-		return err
-	}
-	liveFiles := c.liveFiles(ctx)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	c.trial = &folderTrial{release: c.release, liveFiles: liveFiles, checked: c.checked, decided: make(chan struct{})}
-	in.web.folders.trial = c.trial
-	return nil
-}
-
-// decideFolders ends the trial, if there is one. What fails here is left to the next start.
-func (c *Candidate) decideFolders(outcome furnish.Standing) {
-	in := c.in
-	if c.trial == nil {
-		return
-	}
-	var notices strings.Builder
-	if err := c.followOnVolume(in.ctx, outcome, &notices); err != nil && in.ctx.Err() == nil {
-		in.log.Printf("%v", err)
-	}
-	for notice := range strings.Lines(notices.String()) {
-		in.log.Printf("%s", strings.TrimSpace(notice))
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.web.folders.trial = nil
-	close(c.trial.decided)
-}
-
-func (c *Candidate) followOnVolume(ctx context.Context, standing furnish.Standing, out io.Writer) error {
-	in, job := c.in, foldersOf(c.release, c.bundleDir, "")
-	unlock, err := in.web.folders.lock(ctx, true)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	dir, err := in.spec.Volume(ctx, app.Web, in.uid)
-	if err != nil {
-		return fmt.Errorf("mount volume: %w", err)
-	}
-	job.UID, job.Standing, job.Alone = in.uid, standing, c.trial != nil && in.web.folders.hasNoUsers()
-	if in.web.folders.tellOfLive(&job); standing == furnish.OnTrial {
-		job.LiveFiles = c.liveFiles(ctx)
-	}
-	job.Unchecked = !c.checked
-	defer func() { c.checked = !job.Unchecked }()
-	return in.web.folders.furnishChecked(ctx, &job, c.release.Version, func() error { return job.RunOnVolume(ctx, dir, out) })
 }

@@ -20,7 +20,7 @@ func (d *postgresPart) init(in *Instance) *part { return d.server.init(in, app.D
 func (d *postgresPart) isUsed() bool { return d.hasRun() || !d.in.spec.NewDatabase }
 
 func (d *postgresPart) program(int) program {
-	postgres := d.in.host.opts.Programs.Postgres(d.in.release.Limits.DiskBytes, d.in.staging.loading.Load())
+	postgres := d.in.host.opts.Programs.Postgres(d.in.release.Limits.DiskBytes, d.in.IsLoadingBackup())
 	return program{Service: postgres, source: string(app.DB), volume: app.DB}
 }
 
@@ -92,10 +92,11 @@ func (d *postgresPart) tuneSave(proc *process, opts *capture.SaveOptions) {
 	opts.Keeping.Modules = postgresModules{d.in.host.kept, func() *process { return proc }}
 }
 
-func (d *postgresPart) restart(ctx context.Context, note string) error {
+// Restart stops the database cleanly, and boots it.
+func (d *postgresPart) Restart(ctx context.Context, note string) error {
 	proc, err := d.ensure(ctx)
-	if isFaultOf(app.DB, err) { // that boot may have begun before the change
-		return d.in.Ensure(ctx, app.DB)
+	if d.IsAtFault(err) { // that boot may have begun before the change
+		return d.Ensure(ctx)
 	} else if err != nil {
 		return err
 	}
@@ -105,5 +106,28 @@ func (d *postgresPart) restart(ctx context.Context, note string) error {
 	if err := wait.On(ctx, proc.gone); err != nil {
 		return err
 	}
-	return d.in.Ensure(ctx, app.DB)
+	return d.Ensure(ctx)
+}
+
+// ShutOut is that of backup.Database.
+func (d *postgresPart) ShutOut(ctx context.Context) (letIn func(), _ error) {
+	proc := d.current()
+	if proc == nil {
+		return func() {}, nil
+	}
+	letIn = proc.holdDials()
+	return letIn, proc.cutDialled(ctx)
+}
+
+// ListenBeside is that of backup.Database.
+func (d *postgresPart) ListenBeside(ctx context.Context) (clients *net.TCPListener, dial func() (net.Conn, error), _ error) {
+	network, err := d.in.network()
+	if err != nil {
+		return nil, nil, err
+	}
+	err = network.box.Do(func() (err error) {
+		clients, err = net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		return err
+	})
+	return clients, func() (net.Conn, error) { return network.box.Dial(ctx, service.PostgresPort) }, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -280,47 +279,6 @@ func (p *process) fate() string {
 // leaving reports whether the process is dying or being stopped.
 func (p *process) leaving() bool {
 	return wait.Closed(p.cell.Init.Ended()) || p.stopNote.Load() != nil || p.overlap.isLost()
-}
-
-// dial connects to the process, unless a newer version has taken its place, or may have during a hold.
-func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
-	closed := make(chan struct{})
-	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
-	var uncut context.Context
-	p.in.mu.Lock()
-	if held := p.held; held != nil && !wait.Closed(held) {
-		p.in.mu.Unlock()
-		return nil, wait.On(ctx, held) == nil, context.Cause(ctx)
-	}
-	if retired = p.drained != nil; !retired {
-		uncut, p.dialled[closed] = context.WithCancel(context.Background())
-	}
-	p.in.mu.Unlock()
-	if retired {
-		return nil, true, nil
-	}
-	kills := p.cell.MemoryKills()
-	dial := p.net.box.Dial
-	if p.isOfApp() && !p.predatesProxy {
-		dial = p.net.box.DialAsProxy
-	}
-	tcp, err := dial(ctx, p.Port)
-	if err != nil {
-		hangUp()
-		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
-	}
-	dialled := &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}
-	context.AfterFunc(uncut, func() { _ = dialled.Close() })
-	return dialled, false, nil
-}
-
-func (p *process) hangUp(closed chan struct{}) {
-	p.in.mu.Lock()
-	defer p.in.mu.Unlock()
-	close(closed)
-	if delete(p.dialled, closed); len(p.dialled) == 0 && p.drained != nil {
-		close(p.drained)
-	}
 }
 
 // close kills the tree, which must not be frozen, and frees its sandbox.

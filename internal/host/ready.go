@@ -109,8 +109,8 @@ func (p *process) dialProbe(ctx context.Context) (net.Conn, error) {
 	return conn, nil
 }
 
-// hostName is what the node calls the app in its own requests.
-func (a *appPart) hostName() string {
+// HostName is what the node calls the app in its own requests.
+func (a *appPart) HostName() string {
 	return a.in.spec.ID.Name() + "." + cmp.Or(a.in.host.opts.Domain, "localhost")
 }
 

@@ -14,7 +14,7 @@ import (
 type redisPart struct {
 	server
 	mode    cacheMode
-	fitting chan struct{} // holds a token during fit
+	fitting chan struct{} // holds a token during Fit
 }
 
 func (c *redisPart) init(in *Instance) *part {

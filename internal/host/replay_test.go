@@ -58,7 +58,7 @@ func TestAReplayOutlastsItsTimeoutOnlyWhileItWorks(t *testing.T) {
 	for script, works := range map[string]bool{"timeout 2.5 sh -c 'while :; do :; done'; exec node server.js": true, "exec sleep infinity": false} {
 		release := s.spec.Release
 		release.Web = shell(script)
-		server := s.web.programOf(release, s.spec.BundleDir, service.FirstWebPort)
+		server := appProgram(s.web.Service(release, service.FirstWebPort), string(app.Web), release, s.spec.BundleDir)
 		server.BootTimeout, server.Replays = time.Second, true
 		proc, err := s.newProcess(server, nil)
 		require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/host/guest"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
 )
@@ -22,16 +23,16 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	stdout, finishStdout := detach(g.ctx, spec.Stdout)
+	stdout, finishStdout := guest.Detach(g.Context(), spec.Stdout)
 	defer finishStdout(&err)
 	stderr := stdout
 	if !sameWriter(spec.Stdout, spec.Stderr) {
 		var finishStderr func(*error)
-		stderr, finishStderr = detach(g.ctx, spec.Stderr)
+		stderr, finishStderr = guest.Detach(g.Context(), spec.Stderr)
 		defer finishStderr(&err)
 	}
-	defer g.leave()
-	in.web.checkFilesOf(g.ctx, spec.Release)
+	defer g.Leave()
+	in.web.CheckFiles(g.Context(), spec.Release)
 	if spec.Starting != nil {
 		spec.Starting()
 	}
@@ -39,7 +40,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.web.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
 	program.yieldsFiles = in.web.isBehind(spec.Release) && !spec.Release.Overlap
 	program.isCandidate = in.web.folders.isOnTrial(spec.Release)
-	return in.runGuest(g.ctx, program, spec.Stdin, stdout, stderr)
+	return in.runGuest(g.Context(), program, spec.Stdin, stdout, stderr)
 }
 
 // runGuest runs a program to its end, within limits that it shares with those of its source. The caller has been admitted as a guest.

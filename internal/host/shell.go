@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/guest"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/host/service"
 )
@@ -88,7 +89,7 @@ func (h *Host) passedOnBy(ctx context.Context, box *sandbox.Box, tenant sandbox.
 	if err != nil {
 		return "", err
 	}
-	var output headBuffer
+	var output guest.Head
 	if _, err := runToEnd(ctx, cell, cmd, nil, &output, nil); err != nil {
 		return "", context.Cause(ctx)
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidewell/internal/app"
-	"tidewell/internal/host"
+	"tidewell/internal/host/backup"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 )
@@ -30,7 +30,7 @@ func TestAVerbTellsWhyThereIsNoPointBeforeIt(t *testing.T) {
 			var told strings.Builder
 			if restores {
 				watched.failsAt = 2 // after the restore's own
-				if err := verb.LoadBackup(p.Ctx, visit, host.Backup{}); !errors.Is(err, errFlush) {
+				if err := verb.LoadBackup(p.Ctx, visit, backup.Source{}); !errors.Is(err, errFlush) {
 					l.Failf("the restore gave %v", err)
 				}
 				return
@@ -43,4 +43,4 @@ func TestAVerbTellsWhyThereIsNoPointBeforeIt(t *testing.T) {
 	}
 }
 
-func (*instance) LoadBackup(context.Context, host.Backup) error { return nil }
+func (*instance) LoadBackup(context.Context, backup.Source) error { return nil }

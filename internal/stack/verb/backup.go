@@ -10,7 +10,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
-	"tidewell/internal/host"
+	"tidewell/internal/host/backup"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
@@ -59,10 +59,10 @@ func ArchiveData(ctx context.Context, v stack.Visit, cluster string, archive io.
 	}
 	cluster, sameHistory := strings.CutSuffix(cluster, history)
 	if cluster != "" && !sameHistory {
-		return host.ErrReplaced
+		return backup.ErrReplaced
 	}
 	snapshot, err := snapshotData(ctx, v, instance, cluster)
-	if errors.Is(err, host.ErrReplaced) {
+	if errors.Is(err, backup.ErrReplaced) {
 		return err
 	} else if err != nil {
 		return stack.Unavailable(err)
@@ -93,8 +93,8 @@ func snapshotData(ctx context.Context, v stack.Visit, instance stack.Instance, c
 	return snapshot, err
 }
 
-// LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in backup's functions.
-func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
+// LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in source's functions.
+func LoadBackup(ctx context.Context, v stack.Visit, source backup.Source) error {
 	done, err := v.BeginChange()
 	if err != nil {
 		return err
@@ -113,15 +113,15 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 		return err
 	}
 	began := v.State().Applied
-	if err := markBefore(ctx, v, app.BeforeRestore, backup.Notes); err != nil {
+	if err := markBefore(ctx, v, app.BeforeRestore, source.Notes); err != nil {
 		return err
 	}
-	v.SetQuota(host.RestoreRoom * limit)
+	v.SetQuota(backup.RestoreRoom * limit)
 	defer v.SetQuota(limit)
-	backup.Notes, backup.Flush = v.Gated(ctx, backup.Notes), v.Flush
-	backup.KeepTimes, backup.Static = keepingTimes(v), current.Static != ""
-	backup.BeforeSwap = func(ctx context.Context) error { return renewWayBack(ctx, v, began) }
-	backup.CheckSize = func() error {
+	source.Notes, source.Flush = v.Gated(ctx, source.Notes), v.Flush
+	source.KeepTimes, source.Static = keepingTimes(v), current.Static != ""
+	source.BeforeSwap = func(ctx context.Context) error { return renewWayBack(ctx, v, began) }
+	source.CheckSize = func() error {
 		const stagingBytes = 1 << 20 // for the restore's own files, beside those of a full volume
 		after, err := usedBytes(v)
 		for part := range after {
@@ -131,7 +131,7 @@ func LoadBackup(ctx context.Context, v stack.Visit, backup host.Backup) error {
 		}
 		return err
 	}
-	return instance.LoadBackup(ctx, backup)
+	return instance.LoadBackup(ctx, source)
 }
 
 // renewWayBack adds to the restore's point, if it has one, what was written while it loaded.

@@ -9,7 +9,7 @@ import (
 	"tidewell/internal/store/volume"
 )
 
-// keepingTimes is host.Backup.KeepTimes. No program can set a file's birth, so the node does.
+// keepingTimes is backup.Source.KeepTimes. No program can set a file's birth, so the node does.
 func keepingTimes(v stack.Visit) func(io.Reader, func(io.Reader) error) error {
 	return func(archive io.Reader, unpack func(io.Reader) error) error {
 		seen, tee := io.Pipe()

@@ -1,4 +1,4 @@
-package host
+package deploy
 
 import (
 	"context"
@@ -20,17 +20,15 @@ const restartPatience = 2 * time.Second
 
 // deployProbe returns what the candidate's boot must pass. A release that runs although it fails that can still be restarted.
 func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
-	in, next := c.in, c.release
-	in.mu.Lock()
-	current, running := in.release, in.web.process
-	in.mu.Unlock()
-	probe := service.DeployProbe(in.web.hostName(), next.HealthPath)
+	next := c.release
+	current, running := c.stack.App.Current()
+	probe := service.DeployProbe(c.stack.App.HostName(), next.HealthPath)
 	isRestart := next.Bundle == current.Bundle && next.HealthPath == current.HealthPath && slices.Equal(next.Web, current.Web) && maps.Equal(next.Env, current.Env)
 	if isRestart && running != nil {
 		ctx, cancel := context.WithTimeout(ctx, restartPatience)
 		defer cancel()
-		if _, err := running.probeHTTP(ctx, probe); err != nil {
-			return in.web.programOf(next, c.bundleDir, 0).HTTPProbe
+		if _, err := running.Probe(ctx, probe); err != nil {
+			return c.stack.App.Service(next, 0).HTTPProbe
 		}
 	}
 	return probe
@@ -39,11 +37,9 @@ func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
 // startAndJudge starts the candidate. Many servers pass the probe without running the app's code, so a release must not break
 // its health path, or else the front page. Some apps have none, and even exit when asked for it. So if the page fails,
 // the current release is tried too, in a process that serves nobody.
-func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Writer) error {
-	in, healthPath := c.in, c.release.HealthPath
-	in.mu.Lock()
-	current := in.release
-	in.mu.Unlock()
+func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Writer) error {
+	healthPath := c.release.HealthPath
+	current, _ := c.stack.App.Current()
 	var status int
 	server.HTTPProbe = server.HTTPProbe.Noting(&status)
 	if err := c.start(ctx, server, out); err != nil {
@@ -53,15 +49,15 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 	if healthPath != "" {
 		inDoubt = status >= http.StatusBadRequest && healthPath == current.HealthPath
 		if status >= http.StatusMultipleChoices && out != nil {
-			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, in.web.hostName(), status)
+			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, c.stack.App.HostName(), status)
 		}
 	}
 	if !inDoubt || c.release.Version == 1 || c.isWayBackFrom(current, status) {
 		return nil
 	}
 	grade, objection := c.grade(ctx)
-	if c.proc.overlap.isLost() {
-		return errHasFiles
+	if c.version.IsFenced() {
+		return ErrHasFiles
 	} else if objection == nil {
 		return nil
 	} else if out != nil {
@@ -71,7 +67,7 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 	if err != nil {
 		return err
 	} else if least > grade {
-		server.HTTPProbe = service.GradeProbe(in.web.hostName(), healthPath, least, &grade)
+		server.HTTPProbe = service.GradeProbe(c.stack.App.HostName(), healthPath, least, &grade)
 	}
 	return c.start(ctx, server, out)
 }
@@ -80,30 +76,30 @@ func (c *Candidate) startAndJudge(ctx context.Context, server program, out io.Wr
 // A site need not have a server's health path, and the server that it stood in for has been live before.
 func (c *Candidate) isWayBackFrom(current app.Release, status int) bool {
 	lacksHealthPath := c.release.HealthPath != "" && status == http.StatusNotFound
-	lastServer := c.in.spec.LastServer
+	lastServer := c.stack.LastServer
 	return current.Static != "" && (lacksHealthPath || lastServer != nil && lastServer() == c.release.Bundle)
 }
 
 // grade asks the process that the candidate has started.
 func (c *Candidate) grade(ctx context.Context) (grade service.Grade, objection error) {
-	_, objection = c.proc.probeHTTP(ctx, service.GradeProbe(c.in.web.hostName(), c.release.HealthPath, service.Serves, &grade))
+	_, objection = c.version.Probe(ctx, service.GradeProbe(c.stack.App.HostName(), c.release.HealthPath, service.Serves, &grade))
 	return grade, objection
 }
 
 // gradeCurrent boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
-func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server program) (service.Grade, error) {
-	dir, err := c.in.web.findBundle(ctx)
+func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server Program) (service.Grade, error) {
+	dir, err := c.stack.App.FindBundle(ctx)
 	if damage.Proved(err) {
 		return service.Crashes, nil
 	} else if err != nil {
 		return 0, fmt.Errorf("try the current release: %w", err)
-	} else if current.Static != "" || c.trial != nil && len(c.release.Migrate) > 0 { // its own files would undo what the migration wrote
+	} else if current.Static != "" || c.folders.AreOnTrial() && len(c.release.Migrate) > 0 { // its own files would undo what the migration wrote
 		return service.Serves, nil
 	}
-	earlier := c.in.web.programOf(current, dir, server.Port)
+	earlier := Program{c.stack.App.Service(current, server.Port), current, dir}
 	earlier.HTTPProbe = server.HTTPProbe
 	grade := service.Crashes
-	if err = c.start(ctx, earlier, nil); errors.Is(err, errHasFiles) {
+	if err = c.start(ctx, earlier, nil); errors.Is(err, ErrHasFiles) {
 		return 0, err
 	} else if err == nil {
 		grade, _ = c.grade(ctx)

@@ -1,4 +1,4 @@
-package host
+package backup
 
 import (
 	"errors"
@@ -13,7 +13,7 @@ var errNoRoomToSpool = errors.New("the dump must be loaded out of its order, and
 
 // spool is a nameless file beside the trials, which leaves them more room than it takes.
 type spool struct {
-	in           *Instance
+	keeper       *Keeper
 	dir          string
 	largestBytes int64  // of a volume
 	allBytes     *int64 // of the load's spools
@@ -24,22 +24,22 @@ type spool struct {
 }
 
 // spools returns the source of one load's.
-func (in *Instance) spools() func() pgdump.Spool {
-	dir, allBytes := filepath.Join(in.host.opts.Dir, trialsFolder), new(int64)
+func (k *Keeper) spools() func() pgdump.Spool {
+	dir, allBytes := filepath.Join(k.opts.Dir, TrialsFolder), new(int64)
 	return func() pgdump.Spool {
-		s := &spool{in: in, dir: dir, allBytes: allBytes}
+		s := &spool{keeper: k, dir: dir, allBytes: allBytes}
 		if s.err = os.MkdirAll(dir, 0o700); s.err == nil {
 			s.file, s.err = os.CreateTemp(dir, "")
 		}
 		if s.err == nil {
-			s.largestBytes, s.err = in.host.largestGrowingVolume(dir), os.Remove(s.file.Name())
+			s.largestBytes, s.err = k.largestGrowingVolume(dir), os.Remove(s.file.Name())
 		}
 		return s
 	}
 }
 
 func (s *spool) Write(p []byte) (n int, _ error) {
-	if s.err == nil && !s.in.hasRoomToTry(s.dir, *s.allBytes, s.largestBytes+RestoreRoom**s.allBytes) {
+	if s.err == nil && !s.keeper.hasRoomToTry(s.dir, *s.allBytes, s.largestBytes+RestoreRoom**s.allBytes) {
 		s.err = errNoRoomToSpool
 	} else if s.err == nil {
 		n, s.err = s.file.Write(p)

@@ -1,4 +1,4 @@
-package host
+package backup
 
 import (
 	"bufio"
@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/footprint"
 	"tidewell/internal/host/pgdump"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/store/statefile"
@@ -26,8 +27,8 @@ import (
 // No rule tells which dumps will load, since a load runs the app's functions. So each backup's dump is
 // loaded as it is made, into a cluster on the node's own disk that is then thrown away.
 
-// trialsFolder is in Options.Dir.
-const trialsFolder = "trials"
+// TrialsFolder is in Options.Dir.
+const TrialsFolder = "trials"
 
 // A trial leaves as much of the node's disk free as it holds itself, within these bounds. A volume counts
 // as full once less is free than it holds, so a trial also leaves that much, and the lower bound on top.
@@ -36,17 +37,17 @@ const leastLeftBytes, mostLeftBytes = 256 << 20, 8 << 30
 // trialMemoryBytes is the memory that a trial gets in place of a disk that cannot spare as much.
 const trialMemoryBytes = 512 << 20
 
-var (
-	errNoRoomToTry     = errors.New("there is no room to try this backup out")
-	errWouldNotRestore = errors.New("it would not restore")
-)
+var errNoRoomToTry = errors.New("there is no room to try this backup out")
+
+// ErrWouldNotRestore marks a dump that has failed its trial.
+var ErrWouldNotRestore = errors.New("it would not restore")
 
 // dumpAndTry fails unless the dump loads. With errNoRoomToTry it has still written all of it.
 // It fills in the search paths of about.
-func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump) error {
+func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump) error {
 	select { // trials share a port, and each may take much memory
-	case in.trialTurn <- struct{}{}:
-		defer func() { <-in.trialTurn }()
+	case k.trialTurn <- struct{}{}:
+		defer func() { <-k.trialTurn }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -57,7 +58,7 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, about app.Du
 	tried := make(chan error, 1)
 	go func() {
 		input := bufio.NewReaderSize(copied, dumpBufferBytes)
-		tried <- in.tryDump(ctx, input, ofRole(about.RoleSettings), func(loader *pgdump.Loader) error {
+		tried <- k.tryDump(ctx, input, ofRole(about.RoleSettings), func(loader *pgdump.Loader) error {
 			if _, err := input.Peek(1); err != nil { // the head comes before it
 				return err
 			}
@@ -68,7 +69,7 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, about app.Du
 		})
 		_, _ = io.Copy(io.Discard, copied)
 	}()
-	err := in.runDump(ctx, output)
+	err := k.runDump(ctx, output)
 	if feed.CloseWithError(err); err != nil {
 		cancel()
 	}
@@ -78,7 +79,7 @@ func (in *Instance) dumpAndTry(ctx context.Context, dump io.Writer, about app.Du
 	case errors.Is(refusal, errNoRoomToTry):
 		return refusal
 	default:
-		return fmt.Errorf("%w: %w", errWouldNotRestore, refusal)
+		return fmt.Errorf("%w: %w", ErrWouldNotRestore, refusal)
 	}
 }
 
@@ -104,35 +105,34 @@ func (d *headedDump) Write(p []byte) (int, error) {
 	return taken + passed, err
 }
 
-func (in *Instance) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) error {
-	trials := filepath.Join(in.host.opts.Dir, trialsFolder)
+func (k *Keeper) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) error {
+	trials := filepath.Join(k.opts.Dir, TrialsFolder)
 	if os.MkdirAll(trials, 0o700) != nil {
 		return errNoRoomToTry
 	}
-	major, err := in.askStep(ctx, app.DB, "major_version")
+	major, err := k.askStep(ctx, app.DB, "major_version")
 	if err != nil {
 		return err
 	}
 	try := func(ctx context.Context, attach func(*sandbox.Cell) error) error {
-		server, err := in.newProcess(program{Service: in.host.opts.Programs.TrialPostgres(major), source: "backup"}, nil)
+		server, err := k.stack.Runner.NewServer(Program{k.opts.Programs.TrialPostgres(major), "backup", ""})
 		if err != nil {
 			return err
 		}
-		defer server.close()
-		server.trustExtensions()
-		if err := errors.Join(attach(server.cell), server.offerPrepared(ctx)); err != nil {
+		defer server.Close()
+		if err := errors.Join(attach(server.Cell()), server.Furnish(ctx)); err != nil {
 			return err
 		}
-		if err := in.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
+		if err := k.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
 			return err
 		}
-		return in.backupStep(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Port))
+		return k.step(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Service().Port))
 	}
-	largestBytes, memoryBytes := in.host.largestGrowingVolume(trials), min(cmp.Or(in.host.opts.TrialMemoryBytes, trialMemoryBytes), in.mostTrialBytes())
-	if !in.hasRoomToTry(trials, memoryBytes, largestBytes+memoryBytes) {
+	largestBytes, memoryBytes := k.largestGrowingVolume(trials), min(cmp.Or(k.opts.TrialMemoryBytes, trialMemoryBytes), k.mostTrialBytes())
+	if !k.hasRoomToTry(trials, memoryBytes, largestBytes+memoryBytes) {
 		return tryInMemory(ctx, memoryBytes, try)
 	}
-	return in.tryOnDisk(ctx, trials, largestBytes, try)
+	return k.tryOnDisk(ctx, trials, largestBytes, try)
 }
 
 // trial loads a dump into a cell, once attach has given that a folder for it.
@@ -156,7 +156,7 @@ func tryInMemory(ctx context.Context, sizeBytes int64, try trial) error {
 	return err
 }
 
-func (in *Instance) tryOnDisk(ctx context.Context, trials string, largestBytes int64, try trial) error {
+func (k *Keeper) tryOnDisk(ctx context.Context, trials string, largestBytes int64, try trial) error {
 	dir, err := os.MkdirTemp(trials, "")
 	if err != nil {
 		return err
@@ -165,31 +165,31 @@ func (in *Instance) tryOnDisk(ctx context.Context, trials string, largestBytes i
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() {
-		for wait.For(ctx, measureEvery) {
-			if taken, err := folderBytes(dir); err != nil || !in.hasRoomToTry(trials, taken, largestBytes) {
+		for wait.For(ctx, footprint.Every) {
+			if taken, err := footprint.Of(dir); err != nil || !k.hasRoomToTry(trials, taken, largestBytes) {
 				break
 			}
 		}
 		stop(errNoRoomToTry)
 	}()
 	err = try(ctx, func(cell *sandbox.Cell) error {
-		return errors.Join(os.Chown(dir, in.uid, in.uid), cell.Attach(dir, sandbox.DataDir, true))
+		return errors.Join(os.Chown(dir, k.opts.UID, k.opts.UID), cell.Attach(dir, sandbox.DataDir, true))
 	})
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
-	} else if err != nil && !in.hasRoomToTry(trials, 0, largestBytes) {
+	} else if err != nil && !k.hasRoomToTry(trials, 0, largestBytes) {
 		return errNoRoomToTry
 	}
 	return err
 }
 
 // largestGrowingVolume leaves out those that the disk has made full already: a trial takes nothing from them.
-func (h *Host) largestGrowingVolume(dir string) (largestBytes int64) {
+func (k *Keeper) largestGrowingVolume(dir string) (largestBytes int64) {
 	free, err := statefile.FreeBytes(dir)
-	if err != nil || h.opts.VolumeSizes == nil {
+	if err != nil || k.opts.VolumeSizes == nil {
 		return 0
 	}
-	for _, bytes := range h.opts.VolumeSizes() {
+	for _, bytes := range k.opts.VolumeSizes() {
 		if min(bytes, mostLeftBytes) < free {
 			largestBytes = max(largestBytes, bytes)
 		}
@@ -197,14 +197,12 @@ func (h *Host) largestGrowingVolume(dir string) (largestBytes int64) {
 	return largestBytes
 }
 
-func (in *Instance) mostTrialBytes() int64 {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return RestoreRoom * cmp.Or(in.release.Limits.DiskBytes, app.DefaultDiskBytes)
+func (k *Keeper) mostTrialBytes() int64 {
+	return RestoreRoom * cmp.Or(k.stack.Runner.Release().Limits.DiskBytes, app.DefaultDiskBytes)
 }
 
-func (in *Instance) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {
+func (k *Keeper) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {
 	free, err := statefile.FreeBytes(dir)
-	return heldBytes <= in.mostTrialBytes() && err == nil &&
+	return heldBytes <= k.mostTrialBytes() && err == nil &&
 		free >= max(min(heldBytes, mostLeftBytes), min(volumeBytes, mostLeftBytes)+leastLeftBytes)
 }

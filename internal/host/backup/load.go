@@ -1,4 +1,4 @@
-package host
+package backup
 
 import (
 	"bufio"
@@ -14,9 +14,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/host/guest"
 	"tidewell/internal/host/pgdump"
 	"tidewell/internal/host/service"
-	"tidewell/internal/wait"
 )
 
 // RestoreRoom is how many times its limit a volume may hold during a restore: the old data, the new,
@@ -55,8 +55,8 @@ func (w stallWatch) Read(p []byte) (int, error) {
 	return w.Reader.Read(p)
 }
 
-// Backup is what LoadBackup puts in the place of a stack's data.
-type Backup struct {
+// Source is what LoadBackup puts in the place of a stack's data.
+type Source struct {
 	// Input is DataBytes of a tar archive of /data, then a dump in the plain, custom or tar format.
 	Input io.Reader
 	// DataBytes is zero if /data stays as it is.
@@ -83,37 +83,37 @@ type Backup struct {
 
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
 // Only when both are whole does it stop the app and swap them in; ctx does not end that once it has committed.
-func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
-	g, err := in.admitGuestDespite(ctx, func(err error) bool { return isFaultOf(app.DB, err) }) // a restore is the cure for that
+func (k *Keeper) LoadBackup(ctx context.Context, b Source) error {
+	g, err := k.stack.Runner.Admit(ctx, k.stack.Database.IsAtFault) // a restore is the cure for that
 	if err != nil {
 		return err
 	}
-	ctx = g.ctx
-	notes, finishNotes := detach(ctx, b.Notes)
+	ctx = g.Context()
+	notes, finishNotes := guest.Detach(ctx, b.Notes)
 	defer finishNotes(nil)
-	defer g.leave()
+	defer g.Leave()
 	b.Notes = notes
-	in.staging.setInUse(true)
-	defer in.staging.setInUse(false)
-	in.staging.loading.Store(true)
-	defer in.staging.loading.Store(false)
-	if err := in.checkRedisIsSettled(b); err != nil {
+	k.staging.setInUse(true)
+	defer k.staging.setInUse(false)
+	k.staging.loading.Store(true)
+	defer k.staging.loading.Store(false)
+	if err := k.checkRedisIsSettled(b); err != nil {
 		return err
 	}
 	cameToCommit := false
-	if err = in.stageBackup(ctx, b); err == nil {
-		cameToCommit, err = in.swapInBackup(g, b)
+	if err = k.stageBackup(ctx, b); err == nil {
+		cameToCommit, err = k.swapInBackup(g, b)
 	}
 	if err != nil && cameToCommit {
 		return errors.Join(fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err),
-			in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster")) // one that has committed has another name
+			k.step(k.opts.Lifetime, app.DB, nil, nil, "drop_cluster")) // one that has committed has another name
 	} else if err != nil {
-		return errors.Join(fmt.Errorf("nothing was changed: %w", g.blame(err)),
-			in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), in.backupStep(in.ctx, app.DB, nil, nil, "drop_cluster"))
+		return errors.Join(fmt.Errorf("nothing was changed: %w", g.Blame(err)),
+			k.step(k.opts.Lifetime, app.Web, nil, nil, "drop_staging"), k.step(k.opts.Lifetime, app.DB, nil, nil, "drop_cluster"))
 	}
-	err = errors.Join(in.backupStep(in.ctx, app.Web, nil, nil, "drop_staging"), b.Flush(in.ctx))
+	err = errors.Join(k.step(k.opts.Lifetime, app.Web, nil, nil, "drop_staging"), b.Flush(k.opts.Lifetime))
 	if !b.Static {
-		err = errors.Join(err, in.Ensure(ctx, app.Web))
+		err = errors.Join(err, k.stack.App.Ensure(ctx))
 	}
 	if err != nil {
 		return fmt.Errorf("the data is restored, but: %w", err)
@@ -121,20 +121,20 @@ func (in *Instance) LoadBackup(ctx context.Context, b Backup) error {
 	return nil
 }
 
-func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
+func (k *Keeper) stageBackup(ctx context.Context, b Source) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, loadLimit, errTooLong)
 	defer cancel()
 	input := interruptible(ctx, b.Input)
 	defer input.Close()
 	if b.DataBytes > 0 {
-		if err := in.stageFiles(ctx, io.LimitReader(input, b.DataBytes), b); err != nil {
+		if err := k.stageFiles(ctx, io.LimitReader(input, b.DataBytes), b); err != nil {
 			return fmt.Errorf("unpack the files: %w", err)
 		}
 	}
-	if err := in.stageDatabase(ctx, bufio.NewReaderSize(input, dumpBufferBytes), b); err != nil {
+	if err := k.stageDatabase(ctx, bufio.NewReaderSize(input, dumpBufferBytes), b); err != nil {
 		return fmt.Errorf("load the database: %w", err)
 	}
-	if err := in.backupStep(ctx, app.Web, nil, nil, "drop_dump"); err != nil {
+	if err := k.step(ctx, app.Web, nil, nil, "drop_dump"); err != nil {
 		return err
 	}
 	if err := b.Flush(ctx); err != nil {
@@ -144,9 +144,9 @@ func (in *Instance) stageBackup(ctx context.Context, b Backup) error {
 	return b.CheckSize()
 }
 
-func (in *Instance) stageFiles(ctx context.Context, archive io.Reader, b Backup) error {
+func (k *Keeper) stageFiles(ctx context.Context, archive io.Reader, b Source) error {
 	unpack := func(archive io.Reader) error {
-		return in.feedStep(ctx, archive, nil, "stage_data", strconv.FormatInt(b.DataBytes, 10))
+		return k.feedStep(ctx, archive, nil, "stage_data", strconv.FormatInt(b.DataBytes, 10))
 	}
 	if b.KeepTimes == nil {
 		return unpack(archive)
@@ -154,59 +154,37 @@ func (in *Instance) stageFiles(ctx context.Context, archive io.Reader, b Backup)
 	return b.KeepTimes(archive, unpack)
 }
 
-// feedStep runs a step on the app's volume, and reads its input to the end even if the step does not.
-func (in *Instance) feedStep(ctx context.Context, input io.Reader, stdout io.Writer, step ...string) error {
-	stdin, feed := io.Pipe()
-	fed := make(chan error, 1)
-	go func() {
-		_, err := io.Copy(feed, input)
-		if feed.CloseWithError(err); errors.Is(err, io.ErrClosedPipe) {
-			_, err = io.Copy(io.Discard, input)
-		}
-		fed <- err
-	}()
-	err := in.backupStep(ctx, app.Web, stdin, stdout, step...)
-	_ = stdin.Close()
-	if err != nil {
-		return err
-	}
-	return <-fed
-}
-
 // stageDatabase fills a new cluster, and stops it cleanly.
-func (in *Instance) stageDatabase(ctx context.Context, dump *bufio.Reader, b Backup) error {
-	settings, err := in.settingsToKeep(ctx, b.Notes)
+func (k *Keeper) stageDatabase(ctx context.Context, dump *bufio.Reader, b Source) error {
+	settings, err := k.settingsToKeep(ctx, b.Notes)
 	if err != nil {
 		return err
 	}
-	server, err := in.newProcess(program{Service: in.host.opts.Programs.RestoringPostgres(), source: "restore", volume: app.DB}, nil)
+	server, err := k.stack.Runner.NewServer(Program{k.opts.Programs.RestoringPostgres(), "restore", app.DB})
 	if err != nil {
 		return err
 	}
-	defer server.close()
-	err = in.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
+	defer server.Close()
+	err = k.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
 		loader.UsePaths(b.SearchPaths)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	server.stop("it is filled")
-	if err := wait.On(ctx, server.cell.Init.Done()); err != nil {
-		return err
+	failure, err := server.Stop(ctx)
+	if failure != "" {
+		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", failure)
 	}
-	if server.cell.Init.ExitCode() != 0 {
-		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", server.fate())
-	}
-	return nil
+	return err
 }
 
 // fillCluster boots a new cluster, and loads a dump into it.
-func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer, prepare func(*pgdump.Loader) error) error {
-	if err := server.bootOnFreePort(ctx); err != nil {
+func (k *Keeper) fillCluster(ctx context.Context, server Server, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer, prepare func(*pgdump.Loader) error) error {
+	if err := server.Boot(ctx); err != nil {
 		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
 	}
-	conn, err := server.net.box.Dial(ctx, server.Port)
+	conn, err := server.Dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -215,16 +193,16 @@ func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufi
 	if err != nil {
 		return err
 	}
-	loader.UseSpools(in.spools())
+	loader.UseSpools(k.spools())
 	for _, setting := range settings {
 		loader.Keep(setting)
 	}
 	if err := prepare(loader); err != nil {
 		return err
 	}
-	switch err = in.loadDump(ctx, loader, dump); {
-	case err != nil && server.cell.OutOfMemory():
-		return fmt.Errorf("the new cluster passed its memory limit of %d MiB: %w", server.Limits.MemoryBytes>>20, err)
+	switch err = k.loadDump(ctx, loader, dump); {
+	case err != nil && server.Cell().OutOfMemory():
+		return fmt.Errorf("the new cluster passed its memory limit of %d MiB: %w", server.Service().Limits.MemoryBytes>>20, err)
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return fmt.Errorf("the new cluster stopped, perhaps at the disk limit (see `tidewell logs`): %w", err)
 	}
@@ -232,7 +210,7 @@ func (in *Instance) fillCluster(ctx context.Context, server *process, dump *bufi
 }
 
 // loadDump has pg_restore turn an archive into SQL on the way.
-func (in *Instance) loadDump(ctx context.Context, loader *pgdump.Loader, dump *bufio.Reader) error {
+func (k *Keeper) loadDump(ctx context.Context, loader *pgdump.Loader, dump *bufio.Reader) error {
 	step, isArchive := map[pgdump.Format]string{pgdump.Custom: "archive_to_sql", pgdump.Tar: "tar_to_sql"}[pgdump.Detect(dump)]
 	if !isArchive {
 		return loader.Load(ctx, dump)
@@ -242,7 +220,7 @@ func (in *Instance) loadDump(ctx context.Context, loader *pgdump.Loader, dump *b
 	both, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = sql.Close() })
 	both.Go(func() error {
-		err := in.feedStep(ctx, dump, sqlInput, step, major)
+		err := k.feedStep(ctx, dump, sqlInput, step, major)
 		if err == nil {
 			return sqlInput.Close()
 		} else if strings.Contains(err.Error(), "unsupported version") {
