@@ -38,7 +38,7 @@ var (
 	ErrForked = group.ErrForked
 	// ErrUnavailable means that nothing reached the stack, and a retry may succeed.
 	ErrUnavailable = errors.New("the stack is unavailable")
-	// ErrHealthy answers a request for the health path of an app that sleeps.
+	// ErrHealthy answers a request for MonitorPath while the app sleeps.
 	ErrHealthy = errors.New("the app is asleep and healthy")
 	// ErrNoRelease means that no deploy has succeeded yet.
 	ErrNoRelease = errors.New("the app has no release yet")

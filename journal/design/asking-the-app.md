@@ -32,7 +32,9 @@ A 4xx on the health path passes if the current release gives one too: an app tha
 
 ## Who gets `ok`
 
-Refusing `--health-path /` would leave `/index.php`. Judging by the answer's type fails too, since Django's `ok` and Rails's `/up` are HTML. So the request decides, and doubt wakes the app. `curl` of a page that is the health path, other than `/`, still gets `ok`.
+Refusing `--health-path /` would leave `/index.php`. Judging by the answer's type fails too, since Django's `ok` and Rails's `/up` are HTML. Next the request's headers decided, and doubt woke the app. But `curl` of a page and a monitor that is `curl` send the same bytes, so the page still got `ok`.
+
+Now the caller says which it is: only `/.well-known/tidewell/health` gets `ok`. The cost is that monitors must be moved, and wake the app until then. The headers only decide whether a request for the health path puts sleep off, where a wrong guess changes no answer.
 
 ## The checks in detail
 

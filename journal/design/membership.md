@@ -82,5 +82,4 @@ A node shakes hands with only so many newcomers at once, and the rest come back 
 
 ## A single seed
 
-A single seed can take members if it names itself and has a `--key-file` outside its folder. The risk is a second cluster, which it founds if it loses its folder and [the note beside its key](../bugs/open/wiped-seed-founds-again.md) while cut off, or over 7 days after it was retired.
-So until it has had an app or a member, it answers 503 in place of 404. When the larger cluster reaches it, it exits, and joins that one at its next start. Apps deployed to it in between become forks.
+A single seed that loses its folder founds a second cluster only if it is [ordered to](founding.md). When the larger cluster reaches it, it exits, and joins that one at its next start. Apps deployed to it in between become forks.

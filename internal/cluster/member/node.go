@@ -74,7 +74,7 @@ type record struct {
 	Node
 	// Started is the disk's counter at the node's last start.
 	Started uint64 `cbor:"20,keyasint"`
-	// Seedless marks a node that would found a cluster if it lost its disk.
+	// Seedless marks a node that knows of no other seed, and so could be made to found a second cluster if it lost its disk.
 	Seedless bool `cbor:"21,keyasint,omitempty"`
 	// RetiredDay is the Unix day on which it was retired, if it is.
 	RetiredDay int64 `cbor:"22,keyasint,omitempty"`

@@ -167,9 +167,6 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 	defer cancel()
 	t.handshakes.Add(1)
 	err := tc.HandshakeContext(ctx)
-	if h.from != 0 && isAlert(err) { // a dialler objects only to the key
-		t.foreigner.Store(raw.RemoteAddr().String())
-	}
 	return tc, h, err == nil && tc.ConnectionState().NegotiatedProtocol == protocol
 }
 
@@ -177,12 +174,6 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 func isAlert(handshakeErr error) bool {
 	op, ok := errors.AsType[*net.OpError](handshakeErr)
 	return ok && op.Op == "remote error"
-}
-
-// ForeignCaller returns where the last call by a node with another key came from, or "". Such a caller has proved nothing.
-func (t *Transport) ForeignCaller() string {
-	addr, _ := t.foreigner.Load().(string)
-	return addr
 }
 
 // adopt sends new traffic over an incoming connection. A node dials only when it

@@ -84,7 +84,6 @@ type Transport struct {
 	ready     atomic.Bool
 	strangers atomic.Int32 // see maxStrangers
 	relayed   atomic.Int32 // streams that are being passed on
-	foreigner atomic.Value // see ForeignCaller
 
 	channels sync.Map // name -> func(ID, []byte)
 	handlers sync.Map // name -> handler

@@ -63,5 +63,5 @@ func TestAReleaseCannotHaveItsStacksPorts(t *testing.T) {
 
 func TestAReleaseThatHasLostItsRoutesDoesWorseThanOneThatServes(t *testing.T) {
 	given := grade(&http.Response{StatusCode: http.StatusNotFound}, false)
-	known.Bug(t, "guessed-answers", func(t known.T) { require.Less(t, given, Serves) })
+	known.Bug(t, "release-of-404s-goes-live", func(t known.T) { require.Less(t, given, Serves) })
 }

@@ -201,18 +201,6 @@ func (h *Host) List() (ids []ID) {
 // Count is the length of List.
 func (h *Host) Count() int { return int(h.held.Load()) }
 
-// HasHad reports whether any group matches, among those here and those that were removed or lately destroyed.
-func (h *Host) HasHad(matches func(ID) bool) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for id := range h.slots {
-		if matches(id) {
-			return true
-		}
-	}
-	return false
-}
-
 // Members returns a group's membership without loading it. Only the first call may read the disk.
 // The others wait for no job, so a machine may call it while a job waits for the machine.
 func (h *Host) Members(id ID) (Members, error) {

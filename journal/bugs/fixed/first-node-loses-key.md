@@ -22,4 +22,6 @@ And a single seed that names itself and has a `--key-file` takes members, since 
 Wiped and cut off, it founds a cluster, which lasts until [the larger one reaches it](../fixed/second-cluster.md). A tester saw it answer 404 meanwhile, so it now answers 503 until it has had an app or a member:
 a 404 from a cluster with no apps tells nobody anything. A note of its members beside the key would not outlast a reinstall. Its API still lists no apps, and a deploy to it ends the 503s.
 
-**Tests.** `TestASingleSeedThatIsWipedAndCutOffDeniesNoApp`, `TestANodeThatWouldForgetItsClusterTakesNoMembers`, `TestAFirstNodeThatHasMembersAlreadyTakesMore` and `TestAFirstNodeThatLostItsKeyWithItsDiskFoundsNothing`.
+**Since replaced** by [an order to found](../../design/founding.md), which needs neither the 503 nor the watch for a foreign key.
+
+**Tests.** `TestASeedThatIsWipedAndCutOffWaitsForAnOrder`, `TestANodeThatWouldForgetItsClusterTakesNoMembers` and `TestANodeWithMembersDoesNotStartWithoutSeeds`.

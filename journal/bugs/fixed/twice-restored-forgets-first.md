@@ -1,6 +1,6 @@
 # An app that was restored twice can lose a token or regain a removed domain, if its first cluster's archive is restored again.
 
-Status: open. Rank B.
+Status: fixed. Rank B.
 
 Found by a tester, a model, in two runs of two.
 
@@ -8,6 +8,6 @@ Found by a tester, a model, in two runs of two.
 
 **Cause.** `restoreTokens`, `withoutRemoved` and `fillFromArchive` follow one origin, and not the whole chain.
 
-**Not attempted,** for lack of time. All three must change together: the last one's refusal keeps removed domains out of a whole restore.
+**Fix.** All three ask `lineOf`, which follows the origins for as long as the name stays the same. They had to change together: the last one's refusal kept removed domains out of a whole restore.
 
-**Test.** It has no expected failure yet, for the same reason. `TestAnAppThatWasRestoredTwiceStaysDestroyed` has a like set-up.
+**Test.** `TestARestoreFromTwoClustersBackKeepsTokensAndRemovals` (long).
