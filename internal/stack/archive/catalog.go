@@ -111,7 +111,7 @@ func (l Lineage) holdingOf(ctx context.Context, roster Roster, id app.ID) (Holdi
 			if end.Time, continued = found.point().Time(), append(continued, found.Continues...); i == 0 {
 				holding.Fate = roster.fateOf(id, found.point().UnixMS)
 			}
-		} else if !errors.Is(err, bucket.ErrDamaged) {
+		} else if !errors.Is(err, bucket.ErrDamaged) && !errors.Is(err, bucket.ErrCold) {
 			return Holding{}, err
 		} else if i == 0 && holding.Fate == Unlisted {
 			holding.Undated = true

@@ -47,7 +47,7 @@ func (a *Archiver) uploadBundle(ctx context.Context, digest string, holders []pe
 	if err == nil && readBack && !checked {
 		err = check()
 	}
-	if !isLost(err) && !errors.Is(err, bundle.ErrWrongContent) {
+	if !isUnreadable(err) && !errors.Is(err, bundle.ErrWrongContent) {
 		return lenders, err
 	}
 	export := func(w io.Writer) error { return a.exportChecked(digest, a.paced(ctx, w)) }
@@ -89,3 +89,6 @@ func (a *Archiver) exportChecked(digest string, w io.Writer) error {
 func isLost(err error) bool {
 	return errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged)
 }
+
+// isUnreadable adds what is in cold storage. That is sent again too, since a restore could not read it.
+func isUnreadable(err error) bool { return isLost(err) || errors.Is(err, bucket.ErrCold) }

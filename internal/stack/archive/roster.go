@@ -228,7 +228,7 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 		return nil
 	}
 	_, err := a.lineage.Roster(ctx)
-	if a.keyFits.Store(err == nil); isLost(err) {
+	if a.keyFits.Store(err == nil); isUnreadable(err) {
 		return nil
 	}
 	return err

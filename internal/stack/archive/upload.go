@@ -50,7 +50,7 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	now := time.Now()
 	scrubs := whole && scrubIsDue(id, last.looked, now)
 	if scrubs {
-		if err := a.scrub(ctx, id, found); isLost(err) {
+		if err := a.scrub(ctx, id, found); isUnreadable(err) {
 			last.damaged = found.place.First
 		} else if err != nil {
 			return last, err
@@ -77,7 +77,7 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	}
 	failpoint.Hit("archive.uploading")
 	name := a.lineage.pathOf(id, next.place)
-	err = a.lineage.Bucket.Write(ctx, name+dataSuffix, func(w io.Writer) error {
+	err = a.lineage.Bucket.WriteLarge(ctx, name+dataSuffix, state.DataBytes+state.DBBytes, func(w io.Writer) error {
 		bytes, err := a.writeChanges(a.paced(ctx, sparingDisk(w, a.freeBytes)), id, from, next.point())
 		if from.ID != 0 {
 			next.Bytes += bytes
@@ -132,9 +132,16 @@ func (a *Archiver) tidy(ctx context.Context, id app.ID) (_ link, whole bool, _ e
 		return link{}, false, err
 	}
 	newest, err := a.lineage.newestOf(ctx, id, objects)
-	if errors.Is(err, errNothing) || errors.Is(err, bucket.ErrDamaged) {
+	if errors.Is(err, errNothing) || errors.Is(err, bucket.ErrDamaged) || errors.Is(err, bucket.ErrCold) {
 		return link{place: newest.place}, false, nil
 	} else if err != nil || !isWhole(newest.place, objects) {
+		return newest, false, err
+	}
+	// A chain's first data is its oldest, so a rule moves that to cold storage first.
+	first := place{Point: newest.place.First, First: newest.place.First}
+	if err := a.lineage.Bucket.Find(ctx, a.lineage.pathOf(id, first)+dataSuffix); isUnreadable(err) {
+		return newest, false, nil
+	} else if err != nil {
 		return newest, false, err
 	}
 	newest.Continues = slices.DeleteFunc(newest.Continues, func(p place) bool {

@@ -22,6 +22,7 @@ var (
 	ErrMissing  = errors.New("it is missing")
 	ErrWrongKey = errors.New("the key does not open it: give the nodes the --archive-key-file that it was written with")
 	ErrDamaged  = errors.New("it is damaged")
+	ErrCold     = errors.New("it is in cold storage: have the store restore it, and exempt the archive from the rule that moved it there")
 )
 
 // keyStretch is the least that age allows. The key is random, so there is nothing to guess.
@@ -34,8 +35,8 @@ type Entry struct {
 }
 
 type store interface {
-	// put calls sent whenever it gets on with content that it has read earlier.
-	put(ctx context.Context, name string, content io.Reader, sent func()) error
+	// put restarts the watchdog whenever it gets on with content that it has read earlier.
+	put(ctx context.Context, name string, content io.Reader, roughBytes int64, dog watchdog) error
 	get(ctx context.Context, name string) (io.ReadCloser, error)
 	list(ctx context.Context, folder string) ([]Entry, error)
 	remove(ctx context.Context, name string) error
@@ -73,6 +74,11 @@ func Open(location, key string) (b *Bucket, err error) {
 
 // Write stores what fill writes, unless that fails.
 func (b *Bucket) Write(ctx context.Context, name string, fill func(io.Writer) error) error {
+	return b.WriteLarge(ctx, name, 0, fill)
+}
+
+// WriteLarge is Write for an object that may pass 156 GiB. It can have up to twice roughBytes.
+func (b *Bucket) WriteLarge(ctx context.Context, name string, roughBytes int64, fill func(io.Writer) error) error {
 	content, w := io.Pipe()
 	filled := make(chan struct{})
 	go func() {
@@ -81,7 +87,7 @@ func (b *Bucket) Write(ctx context.Context, name string, fill func(io.Writer) er
 	}()
 	ctx, dog, stop := watch(ctx)
 	defer stop()
-	err := b.store.put(ctx, name, hookedReader{content, dog.pause, dog.restart}, dog.restart)
+	err := b.store.put(ctx, name, hookedReader{content, dog.pause, dog.restart}, roughBytes, dog)
 	_ = content.Close()
 	if <-filled; err != nil {
 		return fmt.Errorf("write %s to the archive: %w", name, cmp.Or(context.Cause(ctx), err))

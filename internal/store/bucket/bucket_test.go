@@ -51,9 +51,11 @@ func hang(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (hungStore) put(ctx context.Context, _ string, _ io.Reader, _ func()) error { return hang(ctx) }
-func (hungStore) get(ctx context.Context, _ string) (io.ReadCloser, error)       { return nil, hang(ctx) }
-func (hungStore) list(ctx context.Context, _ string) ([]Entry, error)            { return nil, hang(ctx) }
+func (hungStore) put(ctx context.Context, _ string, _ io.Reader, _ int64, _ watchdog) error {
+	return hang(ctx)
+}
+func (hungStore) get(ctx context.Context, _ string) (io.ReadCloser, error) { return nil, hang(ctx) }
+func (hungStore) list(ctx context.Context, _ string) ([]Entry, error)      { return nil, hang(ctx) }
 
 func TestACallWithoutProgressIsGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -21,7 +21,7 @@ type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
-func (f folder) put(_ context.Context, name string, content io.Reader, _ func()) error {
+func (f folder) put(_ context.Context, name string, content io.Reader, _ int64, _ watchdog) error {
 	dir := filepath.Dir(f.path(name))
 	if _, err := os.Stat(string(f)); err != nil {
 		return err

@@ -35,7 +35,7 @@ func (b *Bucket) whyLocked(ctx context.Context, name string) error {
 					opened++
 				case errors.Is(err, ErrWrongKey):
 					locked++
-				case !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrMissing):
+				case !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrCold):
 					return err
 				}
 			}
