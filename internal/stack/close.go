@@ -24,7 +24,7 @@ func (m *Manager) Close(ctx context.Context) {
 			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
 				err = m.Keeper.PushToStandby(ctx, id, state.State)
 			}
-			if err != nil {
+			if err != nil && !m.IsGone(id) {
 				m.Logger.Warn("stack was not handed over", "stack", id, "error", err)
 			}
 		})

@@ -185,6 +185,13 @@ func (m *Manager) Held() []app.ID {
 	return ids
 }
 
+// IsGone reports whether a stack is destroyed, or has no replica here. A walk over Held asks after a failure,
+// whose error depends on the step that the stack's end has overtaken.
+func (m *Manager) IsGone(id app.ID) bool {
+	state, err := m.Peek(id)
+	return errors.Is(err, ErrUnknown) || err == nil && state.Destroyed
+}
+
 // ChoreGap stretches the time between two looks at every replica on a node that has very many, so that its idle cost stops growing.
 func (m *Manager) ChoreGap(usual time.Duration) time.Duration {
 	const usualUpTo = 2000

@@ -65,3 +65,23 @@ func TestASiteIsNotServedOnceItsDestructionIsRecorded(t *testing.T) {
 	require.ErrorIs(t, serving, stack.ErrDestroyed)
 	require.Contains(t, status.Failure, "destruction is recorded")
 }
+
+func TestAStackThatIsDestroyedMeanwhileFailsNoPreparationForAReboot(t *testing.T) {
+	for _, lead := range []time.Duration{0, time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond} {
+		for _, awake := range []bool{false, true} {
+			var prepared, destroyed error
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				home := l.Node(1).Process()
+				if awake {
+					_, _ = managerOf(home).Locate(home.Ctx, stack.Ask{ID: stackID, Wake: app.Web})
+				}
+				go func() { destroyed = verb.Destroy(home.Ctx, managerOf(home), stackID) }()
+				l.Sleep(lead)
+				_, prepared = verb.PrepareReboot(home.Ctx, managerOf(home))
+				l.Sleep(2 * time.Minute)
+			})
+			assert.NoError(t, destroyed, "awake: %v, lead: %v", awake, lead)
+			assert.NoError(t, prepared, "awake: %v, lead: %v", awake, lead)
+		}
+	}
+}
