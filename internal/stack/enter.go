@@ -36,7 +36,7 @@ func (m *Manager) enter(ctx context.Context, ask Ask, epoch uint64) (*visitor, r
 			return v, reply{}, err
 		case errors.Is(err, errLeaving) && !errors.Is(err, errOutpaced):
 			wasCopying := m.phase(ask.ID) == life.Copying
-			err = m.declineOnceCopied(ctx, ask.ID, asked)
+			err = m.declineOnceCopied(ctx, ask.ID)
 			if calledOff := wasCopying && !m.hasLeft(ask.ID); !calledOff { // else the images may be here alone
 				return nil, reply{}, err
 			}

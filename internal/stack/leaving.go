@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
@@ -90,14 +89,8 @@ func (m *Manager) Tend(ctx context.Context, id app.ID) {
 }
 
 // declineOnceCopied turns an ask away, but not before another replica has the images to serve it with.
-func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID, asked time.Time) error {
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
+func (m *Manager) declineOnceCopied(ctx context.Context, id app.ID) error {
 	defer m.Pace.Hurry(string(id))()
-	defer m.onceSleepOutpaced(ctx, id, asked, func() {
-		giveUp()
-		m.tell(id, life.CopyOutpaced{}) // the same ask may come by again
-	})()
 	return declined(errors.Join(errLeaving, m.Keeper.AwaitCopy(ctx, id), m.awaitHandOversCopy(ctx, id)))
 }
 

@@ -118,7 +118,7 @@ func (m *Manager) Locate(ctx context.Context, ask Ask) (Answer, error) {
 func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
 	if ask.Wake == "" {
 		if m.hasLeft(ask.ID) {
-			return reply{}, m.declineOnceCopied(ctx, ask.ID, ask.arrival())
+			return reply{}, m.declineOnceCopied(ctx, ask.ID)
 		}
 		state, err := m.current(ctx, ask.ID)
 		if err != nil {

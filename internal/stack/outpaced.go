@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/wait"
@@ -39,13 +38,14 @@ func (m *Manager) onceClaimOutpaced(ctx context.Context, began time.Time, standb
 	})
 }
 
-// onceSleepOutpaced calls giveWay once a request that has waited since asked, for a save or a copy, should go elsewhere.
-// That loses the images, so every disk is tried anew, and the processors must be ruled out.
-func (m *Manager) onceSleepOutpaced(ctx context.Context, id app.ID, asked time.Time, giveWay func()) (stop func()) {
+// onceSleepHangs calls giveWay once a request that has waited since asked, for the end of an idle sleep, should go elsewhere.
+// That loses the images, so every disk is tried anew, and the processors must be ruled out. A planned step is waited for.
+func (s *session) onceSleepHangs(ctx context.Context, asked time.Time, giveWay func()) (stop func()) {
+	m, id := s.manager, s.ID
 	return watchFrom(ctx, asked.Add(home.Sealing.Patience()/2), func(ctx context.Context) {
 		now := home.Signs{Stake: home.Sealing}
 		for losses := 0; losses < lossesInARow; {
-			if now.Starved = max(now.Starved, oversleep(ctx, compareEvery)); ctx.Err() != nil {
+			if now.Starved = max(now.Starved, oversleep(ctx, compareEvery)); ctx.Err() != nil || s.view().Forced {
 				return
 			}
 			now.Pressure, now.Delay, now.Waited = max(now.Pressure, m.Pace.Prices().Pressure), m.Pace.DiskDelay(), time.Since(asked)

@@ -69,9 +69,8 @@ func (m *Manager) arrive(ctx context.Context, ask Ask, asked time.Time, claimsOn
 	return nil, err
 }
 
-// await has a request that arrived at asked go elsewhere, if it is a slow disk that draws a sleep out.
+// await has a request that arrived at asked go elsewhere, if it is a slow disk that draws an idle sleep out.
 func (v *visitor) await(ctx context.Context, asked time.Time, answer life.Answer) (life.Answer, error) {
-	m := v.manager
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	for seen := life.Verdict(0); !answer.Verdict.IsFinal(); {
@@ -79,7 +78,7 @@ func (v *visitor) await(ctx context.Context, asked time.Time, answer life.Answer
 			failpoint.Hit("request.meets-sleep")
 		}
 		if seen != life.AwaitSleep && answer.Verdict == life.AwaitSleep {
-			defer m.onceSleepOutpaced(ctx, v.ID, asked, func() {
+			defer v.onceSleepHangs(ctx, asked, func() {
 				giveUp(errOutpaced)
 				v.end(errOutpaced)
 			})()

@@ -59,6 +59,6 @@ The easy way out was to call each caveat a limit. So whatever a better implement
 | [`wake-time`](../bugs/open/wake-target-missed.md) | Wakes come in a storm, or a drain must copy a large, busy stack (about 4.5 s with 400 MB of heap). Some late wakes have no known cause. |
 | [`takeover`](../bugs/open/slow-takeover.md) | The second replica must first catch up on an import (14.5 s for 4 GB), or kept files must be fetched. On a slow disk or after a pause it takes 8 s. |
 | [`refusal-time`](../bugs/open/late-refusals.md) | A node is starved of processor time. A request can then get a late 504, or a 502. |
-| [`cache-kept`, `memory-kept`](../bugs/open/starved-node-boots.md) | A node is so starved that it sends nothing for 1.5 s, and so counts as paused. Or a node with a slow disk is drained. |
+| [`cache-kept`, `memory-kept`](../bugs/open/starved-node-boots.md) | A node is so starved that it sends nothing for 1.5 s, and so counts as paused. |
 | [`planned`](../bugs/open/starved-hand-over-refuses.md) | The machine is short of processor time. That can also cost a cache. |
 | [`outcomes`](../bugs/fixed/stuck-disk-hangs.md) | A request waits without limit, because two or three of its stack's disks are slow. Or the database or the cache hangs in a read of a system file. Or the app hangs on a file while it writes to `/data`, or in an answer that has begun on a stack that cannot move. |

@@ -103,5 +103,6 @@ One stack for each core is rebuilt or booted at a time. While other stacks wake 
 |---|---|---|
 | Sleeps, and a standby has its images | A round trip | At once, if the wake would be about 100 ms slower here |
 | Is being claimed | A withdrawn claim | After a moment, for a slow disk alone |
-| Is being saved or copied, with requests held | A boot | After 2 s, for a slow disk alone, by a fresh sync on each replica |
+| Is ending an idle sleep, with requests held | A boot | After 2 s, for a slow disk alone, by a fresh sync on each replica |
+| Is being saved or copied in a planned step | A boot and its cache | Not for that wait |
 | Serves | A boot, its cache and its open requests | After 4 s, for a slow disk alone, and only if a crowd waits or a step stands still |

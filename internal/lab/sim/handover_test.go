@@ -108,18 +108,16 @@ func TestARequestThatAFailedHandOverHeldWakesTheStackAtHome(t *testing.T) {
 	}
 }
 
-func TestALeavingHomeWhoseDiskCrawlsLetsTheStackBoot(t *testing.T) {
+func TestALeavingHomeWhoseDiskCrawlsStillHandsItsImagesOver(t *testing.T) {
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		standby, successor := l.standbyAndThird()
 		sim.Kill(l.Node(standby))
 		l.images.slow = successor
-		home, began := l.Node(1).Process(), time.Now()
+		home := l.Node(1).Process()
 		defer l.hangDisk(1)()
 		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor, 1) }()
 		l.Sleep(time.Millisecond)
-		if l.wake(successor, successor, "cold"); time.Since(began) > 10*time.Second {
-			l.Failf("the request waited %v", time.Since(began))
-		}
+		l.wake(successor, successor, "image")
 	})
 }
 
@@ -165,12 +163,12 @@ func (l *lifeCycleRun) keepAsking(duration time.Duration) (longest time.Duration
 	return longest, origins
 }
 
-func TestAHandOverWaitsForItsSaveUnlessItsDiskAloneCrawls(t *testing.T) {
+func TestAHandOverWaitsForItsSaveEvenIfItsDiskAloneCrawls(t *testing.T) {
 	for _, c := range []struct {
 		crawling []peer.ID
 		origin   string
 		within   time.Duration
-	}{{nil, "image", 9 * time.Second}, {[]peer.ID{1}, "cold", 3 * time.Second}, {[]peer.ID{1, 2, 3}, "image", 9 * time.Second}} {
+	}{{nil, "image", 9 * time.Second}, {[]peer.ID{1}, "image", 9 * time.Second}, {[]peer.ID{1, 2, 3}, "image", 9 * time.Second}} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
 			l.wake(1, 1, "image")
 			l.images.saveTime = 8 * time.Second

@@ -16,25 +16,26 @@ func (l *lifeCycleRun) slowSync(node peer.ID, took time.Duration) {
 }
 
 // In each case the home's latest sync was slow, and the others' were not.
-func TestAHandOverIsGivenUpOnlyForADiskThatIsSlowNowAndAlone(t *testing.T) {
+func TestAHandOverKeepsItsImagesHoweverSlowItsDiskSeems(t *testing.T) {
 	for name, c := range map[string]struct {
 		starved  bool
 		slow     []peer.ID
 		syncTime time.Duration
-		origin   string
 	}{
-		"one hitch":           {false, nil, 700 * time.Millisecond, "image"},
-		"a shared disk":       {false, []peer.ID{1, 2, 3}, 700 * time.Millisecond, "image"},
-		"short of processors": {true, []peer.ID{1}, 700 * time.Millisecond, "image"},
-		"a slow disk":         {false, []peer.ID{1}, 700 * time.Millisecond, "cold"},
-		"starved, and hung":   {true, []peer.ID{1}, 20 * time.Second, "cold"},
+		"one hitch":           {false, nil, 700 * time.Millisecond},
+		"a shared disk":       {false, []peer.ID{1, 2, 3}, 700 * time.Millisecond},
+		"short of processors": {true, []peer.ID{1}, 700 * time.Millisecond},
+		"a slow disk":         {false, []peer.ID{1}, 700 * time.Millisecond},
+		"starved, and hung":   {true, []peer.ID{1}, 20 * time.Second},
 	} {
-		for _, step := range []string{"save", "copy"} {
+		for _, step := range []string{"save", "clean-up", "copy"} {
 			t.Run(name+" in the "+step, func(t *testing.T) {
 				asleepOnNode1(t, func(l *lifeCycleRun) {
 					l.wake(1, 1, "image")
 					if l.images.full = 2; step == "save" {
 						l.images.saveTime = 8 * time.Second
+					} else if step == "clean-up" {
+						l.images.pruneTime = 8 * time.Second
 					} else {
 						l.images.slow = 3
 					}
@@ -46,7 +47,7 @@ func TestAHandOverIsGivenUpOnlyForADiskThatIsSlowNowAndAlone(t *testing.T) {
 					home := l.Node(1).Process()
 					go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
 					l.Sleep(time.Millisecond)
-					l.wake(2, 0, c.origin)
+					l.wake(2, 0, "image")
 				})
 			})
 		}
@@ -95,4 +96,18 @@ func TestAHandOverIsReportedUntilTheNewHomeHasWokenTheApp(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStepThatMeetsTheEndOfAnIdleSleepKeepsItsImages(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		l.images.pruneTime = 8 * time.Second
+		home := l.Node(1).Process()
+		go func() { _ = managerOf(home).Sleep(home.Ctx, stackID) }()
+		l.Sleep(time.Second)
+		defer l.hangDisk(1)()
+		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
+		l.Sleep(time.Millisecond)
+		l.wake(2, 0, "image")
+	})
 }

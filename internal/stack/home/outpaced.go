@@ -17,7 +17,7 @@ type Stake int
 const (
 	Asleep   Stake = iota // a standby has the images, so a move costs a round trip and colder caches
 	Claiming              // it costs a withdrawal as well
-	Sealing               // requests are held for a save or a copy, and a move costs a boot
+	Sealing               // requests are held for the end of an idle sleep, and a move costs a boot
 	Serving               // it costs a boot, the cache, and the requests that are inside
 )
 

@@ -29,7 +29,7 @@ type absence struct {
 type handOver struct {
 	order   OrderID // 0 if there is none
 	members uint64
-	copying bool      // and the copy is worth waiting for
+	copying bool
 	until   time.Time // zero while the drain lasts
 }
 

@@ -102,8 +102,6 @@ type (
 		Order OrderID
 		Err   error
 	}
-	// CopyOutpaced says that the copy is no longer worth waiting for, since this node's disk alone is slow.
-	CopyOutpaced struct{ event }
 	// DrainEnded follows a hand-over that has succeeded.
 	DrainEnded struct {
 		event

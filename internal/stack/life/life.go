@@ -86,8 +86,6 @@ func (l *Life) Step(now time.Time, event Event) []Effect {
 		l.absence.givenUpUntil = time.Time{}
 	case Copied:
 		l.copied(e)
-	case CopyOutpaced:
-		l.absence.handOver.copying = false
 	case DrainEnded:
 		l.drainEnded(e.Order)
 	case Rejoined:

@@ -151,7 +151,7 @@ func (w *world) act(t *rapid.T) {
 		w.step(Ordered{ID: OrderID(w.lastID), Order: o})
 	case "other":
 		event := draw[Event](t, Became{Visit: VisitID(some), Kind: Stream}, Recalled{Order: OrderID(some)}, DrainEnded{Order: OrderID(some)}, Rejoined{Members: 1},
-			Lost{Epoch: draw(t, w.claim, 1), Cause: errDisk, GiveUp: draw(t, true, false)}, Finished{Task: w.outTask - 1}, CopyOutpaced{}, StoodStill{Epoch: w.claim, Cause: errDisk}, NodeStops{})
+			Lost{Epoch: draw(t, w.claim, 1), Cause: errDisk, GiveUp: draw(t, true, false)}, Finished{Task: w.outTask - 1}, StoodStill{Epoch: w.claim, Cause: errDisk}, NodeStops{})
 		switch event.(type) {
 		case Recalled:
 			delete(w.orders, OrderID(some))

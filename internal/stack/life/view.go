@@ -1,6 +1,9 @@
 package life
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // View is a Life at one instant.
 type View struct {
@@ -13,6 +16,8 @@ type View struct {
 	KeptAwake string
 	// Evicting says that some visits are held for an order that none can cancel.
 	Evicting bool
+	// Forced says that an order waits which no visit can cancel, as that of a drain or a stop.
+	Forced bool
 	// Sleeping says that the stack is being saved or sealed, or holds all visits for that.
 	Sleeping bool
 }
@@ -24,6 +29,7 @@ func (l *Life) View() View {
 	return View{
 		Phase: l.phase, Inside: l.visits.inside(), Waiting: l.visits.count[waiting], Entries: e.entries, LastUsed: e.lastUsed, KeptAwake: e.keptAwake,
 		Evicting: held, Sleeping: held && e.eviction.door != ajar || Saving <= l.phase && l.phase <= Sealing || e.sealed,
+		Forced: slices.ContainsFunc(l.orders, (*order).evicts),
 	}
 }
 

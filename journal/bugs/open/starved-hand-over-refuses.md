@@ -28,8 +28,16 @@ Between its seal and its copy a home also denied that it was handing over, so th
 With all that fixed, one of nine rolling restarts still refused a request, with no boot. By its log the hand-over had ended after 1.2 s, before the entry asked, and the wake took the rest.
 So the new home now reports the hand-over until the images that it was handed are awake. Unlike an earlier question, that sends nothing more, and leaves other slow wakes to be refused in time.
 
-The 8 s is a guess. Half of it passes syncs of 1.4 s, and not a disk of 10 IOPS. So a machine that is starved and has 200 IOPS finishes its save, and requests wait for that.
+The 8 s is a guess. Half of it passes syncs of 1.4 s, and not a disk of 10 IOPS.
 Pressure does not excuse a log that lags, or a read that hangs: a busy machine must still leave a broken disk in 10 s.
+
+## Fixed: a planned step no longer judges its disk
+
+Even so tightened, the rule emptied caches on a tmpfs with no fault: the second row above. A planned step must keep the cache, and promises no time. So a drain, a stop and `prepare-reboot` no longer apply it, and the event that called a copy off is gone.
+In the simulation, a request beside a save of 8 s on a disk that crawls now gets the images within 9 s, where it got an empty cache within 3 s. The entry holds it as for any hand-over.
+
+Deleting the rule whole was tried. It also guards the end of an idle sleep, whose clean-up has no limit: `TestARequestWaitsForTheEndOfASleepUnlessThatDiskAloneCrawls` failed, as a hung disk then held its stack for as long as it hung. That is a fault, so the rule stays there.
+A home whose log lags for 4 s behind both others, or that is silent, still loses its stacks in a planned step as at any time.
 
 ## Fixed: what a CPU quota showed
 

@@ -1,4 +1,4 @@
-# A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache.
+# A node that is starved for 1.5 s makes awake stacks boot with an empty cache.
 
 Status: partly fixed. Rank C5.
 
@@ -11,7 +11,7 @@ From the developers' own runs and reading; they are models. It is known bug 26.
 **Tried.** The replicas bore an awake home's silence for 4 s, not 1.5 s. The stack still booted, in 2 runs of 2, and every real takeover would have been slower. A home that is starved for 20 s cannot be told from one that
 is paused, whose stacks must answer within 10 s, so no patience meets both promises. Beside 60 busy loops at equal priority the stacks stayed in 13 runs of 13.
 
-The drain of a slow disk was left as it is. It boots the stack on purpose, once requests have waited 2 s and another disk is four times as quick.
+The drain of a slow disk also booted the stack, on purpose. It [now waits](starved-hand-over-refuses.md#fixed-a-planned-step-no-longer-judges-its-disk).
 
 **Partly mended.** A home whose followers starve or stall, and from which nobody takes over, now [keeps its stacks](../../design/life-cycle.md#a-stall-is-a-phase). What is left is a home that is itself silent while requests come.
 
