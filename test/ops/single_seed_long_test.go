@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
@@ -33,7 +34,7 @@ func TestTheAppsOfASecondClusterCanBeOpened(t *testing.T) {
 	}
 	require.NoError(t, os.RemoveAll(seed.Dir))
 	seed.Argv = namingOnlyItself
-	c.Tidewell("init", "--dir", seed.Dir) // by mistake
+	require.NoError(t, member.OrderFounding(seed.Dir)) // by mistake
 	c.Restart(seed)
 
 	c.Deploy("hello", harness.NodeApp(t, nil))
