@@ -192,7 +192,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wrapper-hides-mode](bugs/open/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
-| [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
+| [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
@@ -673,6 +673,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [absent-founders-await-each-other](bugs/fixed/absent-founders-await-each-other.md) | C | Two voters without a log waited for each other. | fixed |
 | [absent-token-revoked-for-good](bugs/fixed/absent-token-revoked-for-good.md) | C | Revoking a token that did not exist kept every later token of that name out of restores. | fixed |
 | [app-with-no-copy-is-not-restored](bugs/fixed/app-with-no-copy-is-not-restored.md) | C | `restore-cluster` failed for an app whose nodes had all been removed. | fixed |
+| [archive-misreads-stores](bugs/fixed/archive-misreads-stores.md) | C | The archive fell behind for an object in cold storage, a slow completion, or parts of unequal size. | fixed |
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
@@ -702,6 +703,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
+| [destroy-fails-prepare-reboot](bugs/fixed/destroy-fails-prepare-reboot.md) | C | `prepare-reboot` failed if an app was destroyed while it ran. | fixed |
 | [destroy-lifts-ceiling](bugs/fixed/destroy-lifts-ceiling.md) | C | A limited token could destroy its app and deploy it again, and so get the default limits in place of lower ones. | fixed |
 | [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
