@@ -186,7 +186,7 @@ func (a *appPart) noteServing(proc *process) {
 	proc.overlap.serve()
 }
 
-func (a *appPart) spawnChores(proc *process) { a.in.spawn(proc.boundSessions) }
+func (a *appPart) spawnChores(proc *process) { a.spawnChore(a.boundSessions, proc) }
 
 func (a *appPart) afterExit(proc *process) (SealedPart, *os.File) {
 	defer a.admitWorkers()

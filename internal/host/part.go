@@ -150,7 +150,6 @@ func (p *part) watch(proc *process) {
 	p.holdCallersOf(proc)
 	<-proc.cell.Init.Done()
 	sealed, keys := p.kind.afterExit(proc)
-	proc.lostData = sealed.DataLost
 	proc.close()
 	in.mu.Lock()
 	current := p.process == proc && in.ctx.Err() == nil

@@ -64,7 +64,7 @@ func (d *postgresPart) beforeServing(ctx context.Context, proc *process) (done f
 
 func (d *postgresPart) spawnChores(proc *process) {
 	if d.in.spec.CheckpointDue != nil {
-		d.in.spawn(proc.boundRecovery)
+		d.spawnChore(d.boundRecovery, proc)
 	}
 }
 

@@ -59,6 +59,9 @@ func appProgram(s service.Service, source string, release app.Release, bundleDir
 // has become a part's: then part.watch does.
 type process struct {
 	program
+	versionState
+	keysState
+
 	in       *Instance
 	net      *network
 	cell     *sandbox.Cell
@@ -68,30 +71,19 @@ type process struct {
 	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
-	overlap  *overlap               // nil unless it booted beside other versions
-	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
-	predatesProxy bool
-	unguide       func() // recalls guideToScratch
+	unguide  func()                 // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	chores      sync.Map               // has the open connections from dialUnlessFrozen
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time
-	outlived    atomic.Bool            // the server had ended before that stop
-	workersWait bool                   // for old versions to leave; guarded by Instance.mu
-	farewell    farewell               // made by a clean stop, if there is a DataFile
-	restarts    atomic.Bool            // see restart
-	lostData    bool                   // its stop left nothing to boot from; set before gone is closed
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
 	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
 
-	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
-	// has taken the process's place, a channel that the last of them closes.
+	// Guarded by Instance.mu: the open connections from Dial.
 	dialled map[chan struct{}]func() // each is closed with its connection, which its function cuts
-	drained chan struct{}
-	held    chan struct{} // unless nil, new connections wait until it is closed
-	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
+	held    chan struct{}            // unless nil, new connections wait until it is closed
 
 	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
 

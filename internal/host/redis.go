@@ -91,14 +91,12 @@ func (c *redisPart) bootProcess(ctx context.Context, proc *process, hasKeys bool
 
 func (c *redisPart) spawnChores(proc *process) {
 	if proc.durable {
-		c.in.spawn(proc.boundReplay)
+		c.spawnChore(c.boundReplay, proc)
 	}
 	if proc.pager != nil {
-		c.in.spawn(proc.restoreIdleTimeout)
+		c.spawnChore(c.restoreIdleTimeout, proc)
 	}
 }
-
-func (c *redisPart) beforeFreeze(ctx context.Context) { c.liftIdleTimeout(ctx) }
 
 func (c *redisPart) tuneSave(proc *process, opts *capture.SaveOptions) {
 	opts.IgnoresStartTimes = true // it reads its stat file for its size
@@ -123,7 +121,7 @@ func (c *redisPart) afterExit(proc *process) (sealed SealedPart, heldKeys *os.Fi
 			return err
 		})
 	}
-	if err != nil {
+	if proc.lostData = err != nil; proc.lostData {
 		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err), DataLost: true}, nil
 	}
 	return sealed, nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"sync/atomic"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -15,6 +16,13 @@ import (
 )
 
 // A cache that restarts hands its keys to its next boot in the file of its farewell, which is in memory. So a restart needs no disk.
+
+// keysState is what only a process of the cache has.
+type keysState struct {
+	farewell farewell    // made by a clean stop, if there is a DataFile
+	restarts atomic.Bool // see restart
+	lostData bool        // its stop left nothing to boot from; set before gone is closed
+}
 
 // restart is stop for a cache that is to boot again at once.
 func (p *process) restart(note string) {

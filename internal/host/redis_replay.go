@@ -8,7 +8,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"tidewell/internal/host/aof"
-	"tidewell/internal/host/sandbox"
 	"tidewell/internal/wait"
 )
 
@@ -35,19 +34,19 @@ func (d *replayDebt) count(work time.Duration) {
 }
 
 // boundReplay has a durable cache rewrite its file whenever a replay would take too long, until its process ends.
-func (p *process) boundReplay() {
+func (c *redisPart) boundReplay(p *process) {
 	ctx, cancel := p.whileAlive()
 	defer cancel()
 	debt := p.firstDebt()
 	for wait.For(ctx, replayStep) {
-		err := p.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
+		err := c.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
 			return p.followDebt(ctx, &debt, cache.WithTimeout(-1)) // one command can keep it busy for long
 		})
 		if ctx.Err() == nil { // Redis's own rewrites remain
-			p.in.host.opts.Logger.Debug("cache was not asked for its work", "stack", p.in.spec.ID, "error", err)
+			c.in.host.opts.Logger.Debug("cache was not asked for its work", "stack", c.in.spec.ID, "error", err)
 		}
-		if p.in.lockAwake(ctx) == nil {
-			p.in.mu.Unlock()
+		if c.in.lockAwake(ctx) == nil {
+			c.in.mu.Unlock()
 		}
 	}
 }
@@ -88,29 +87,4 @@ func (p *process) firstDebt() (debt replayDebt) {
 	}
 	_, _ = fmt.Sscanf(p.note(replayNote), "%d %d", &debt.owed, &debt.counted) // without one, all its work is owed
 	return debt
-}
-
-// note returns what keepNote has written, if anything.
-func (p *process) note(name string) (text string) {
-	if scratch, err := p.cell.OpenDir(sandbox.TempDir); err == nil {
-		defer scratch.Close()
-		text, _ = readNote(scratch, name)
-	}
-	return text
-}
-
-// keepNote writes a hint into the /tmp of a server, unless that is being saved.
-func (p *process) keepNote(name, text string) {
-	p.in.sleepMu.Lock()
-	defer p.in.sleepMu.Unlock()
-	if p.frozen == nil {
-		p.writeNote(name, text)
-	}
-}
-
-func (p *process) writeNote(name, text string) {
-	if scratch, err := p.cell.OpenDir(sandbox.TempDir); err == nil {
-		defer scratch.Close()
-		_ = p.placeFile(scratch, name, []byte(text))
-	}
 }

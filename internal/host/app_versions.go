@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -15,6 +16,19 @@ import (
 // How long an old version may keep its connections. If requests wait for it to leave, and it has
 // streams that will not end by themselves, it gets the shorter time.
 const drainLimit, streamsDrainLimit = 30 * time.Second, 3 * time.Second
+
+// versionState is what only a process of the app has.
+type versionState struct {
+	overlap *overlap // nil unless it booted beside other versions
+	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
+	predatesProxy bool
+	outlived      atomic.Bool // its server had ended before it was stopped
+
+	// The rest is guarded by Instance.mu.
+	workersWait bool          // for old versions to leave
+	drained     chan struct{} // nil until it is retired, and then closed with its last connection from Dial
+	hurried     chan struct{} // is made with drained, and gets a token when that is no longer waited for
+}
 
 // LeaveNoWebImage wakes the app if it is in an image, which holds none of its file locks and hears no SIGTERM.
 // A guest would take /data for its own, and the app later write from what it remembers.

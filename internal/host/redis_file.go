@@ -32,7 +32,7 @@ func (c *redisPart) bootOnVolume(ctx context.Context, p *process) error {
 	defer p.output.stopEcho()
 	err := p.bootInTurn(ctx)
 	if err == nil {
-		return p.settleCache(ctx)
+		return c.settle(ctx, p)
 	}
 	if loads && wait.Closed(p.cell.Init.Done()) {
 		if p.close(); words.RefuseFile() { // a close waits for the output

@@ -27,18 +27,18 @@ const (
 var sessionName = regexp.MustCompile(`^sess_([0-9a-v]{26}|[0-9a-f]{32})$`)
 
 // boundSessions sweeps while the app runs.
-func (p *process) boundSessions() {
+func (a *appPart) boundSessions(p *process) {
 	for ticks := time.Tick(sessionSweepGap); ; {
 		select {
 		case <-p.cell.Init.Ended():
 			return
-		case <-p.in.ctx.Done():
+		case <-a.in.ctx.Done():
 			return
 		case <-ticks:
 		}
-		if p.in.sleepMu.TryLock() {
-			p.in.web.sweepSessions()
-			p.in.sleepMu.Unlock()
+		if a.in.sleepMu.TryLock() {
+			a.sweepSessions()
+			a.in.sleepMu.Unlock()
 		}
 	}
 }

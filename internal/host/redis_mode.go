@@ -93,28 +93,27 @@ func (c *redisPart) programToBoot() (_ program, err error) {
 	return c.programFor(c.durability()), err
 }
 
-// settleCache comes between the boot of a cache and its first caller.
-func (p *process) settleCache(ctx context.Context) error {
-	in := p.in
+// settle comes between the boot of a cache and its first caller.
+func (c *redisPart) settle(ctx context.Context, p *process) error {
 	if p.Settle != nil {
 		if _, err := p.converse(ctx, p.Settle); err != nil {
 			return err
 		}
 	}
 	// A Redis that was killed may have written more than it synced, and this one has loaded that.
-	if in.spec.Sync != nil {
-		if err := in.spec.Sync(ctx, app.Cache); err != nil {
+	if c.in.spec.Sync != nil {
+		if err := c.in.spec.Sync(ctx, app.Cache); err != nil {
 			return err
 		}
 	}
-	if was, _ := in.cache.durability(); was == p.durable {
+	if was, _ := c.durability(); was == p.durable {
 		return nil
 	}
-	if err := in.cache.record(p.durable); err != nil {
+	if err := c.record(p.durable); err != nil {
 		return err
 	}
 	if !p.durable {
-		in.cache.emptyVolume(ctx)
+		c.emptyVolume(ctx)
 	}
 	return nil
 }
@@ -144,7 +143,7 @@ func (c *redisPart) Fit(ctx context.Context) error {
 		case !wanted:
 			proc.stop("it was restarted to become volatile")
 		default:
-			if err := proc.checkRestartKeepsKeys(ctx); err != nil {
+			if err := c.checkRestartKeepsKeys(ctx, proc); err != nil {
 				c.keepVolatile(err)
 				continue
 			}

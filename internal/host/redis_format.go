@@ -43,15 +43,15 @@ func (h *Host) keepsKeys(sealed Sealed) (bool, error) {
 }
 
 // checkRestartKeepsKeys fails unless the Redis that would boot is known to load what a running cache saves.
-func (p *process) checkRestartKeepsKeys(ctx context.Context) error {
+func (c *redisPart) checkRestartKeepsKeys(ctx context.Context, p *process) error {
 	var format string
 	_, err := p.converse(ctx, func(conn net.Conn) (err error) {
-		format, err = service.AskRedisFormat(conn, p.in.readerPassword())
+		format, err = service.AskRedisFormat(conn, c.in.readerPassword())
 		return err
 	})
 	if err == nil {
 		var loads bool
-		if loads, err = p.in.host.RedisLoads(ctx, format); err == nil && !loads {
+		if loads, err = c.in.host.RedisLoads(ctx, format); err == nil && !loads {
 			return errEarlierRedis
 		}
 	}

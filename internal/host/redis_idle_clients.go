@@ -23,8 +23,8 @@ const (
 	liftNote = "timeout"
 )
 
-// liftIdleTimeout needs sleepMu.
-func (c *redisPart) liftIdleTimeout(ctx context.Context) {
+// beforeFreeze lifts the timeout.
+func (c *redisPart) beforeFreeze(ctx context.Context) {
 	p := c.current()
 	if p == nil || p.frozen != nil {
 		return
@@ -53,18 +53,18 @@ func (c *redisPart) liftIdleTimeout(ctx context.Context) {
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()
 	if c.in.ctx.Err() == nil {
-		c.in.spawn(p.restoreIdleTimeout) // in case of a thaw
+		c.spawnChore(c.restoreIdleTimeout, p) // in case of a thaw
 	}
 }
 
 // restoreIdleTimeout follows a wake of the cache, or a lift.
-func (p *process) restoreIdleTimeout() {
+func (c *redisPart) restoreIdleTimeout(p *process) {
 	ctx, cancel := p.whileAlive()
 	defer cancel()
 	seconds, _ := strconv.Atoi(p.note(liftNote))
-	for seconds > 0 && wait.For(ctx, time.Duration(seconds)*time.Second) && p.in.lockAwake(ctx) == nil {
-		p.in.mu.Unlock()
-		if p.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
+	for seconds > 0 && wait.For(ctx, time.Duration(seconds)*time.Second) && c.in.lockAwake(ctx) == nil {
+		c.in.mu.Unlock()
+		if c.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
 			return changeIdleTimeout(ctx, cache, func(set int) int { return set % liftSeconds })
 		}) == nil {
 			return
