@@ -49,6 +49,12 @@ func (c *redisPart) durability() (is, wanted bool) {
 	return mode.durable, mode.obstacle == nil && (mode.forCandidate || c.mustBeDurable(release, mode.durable))
 }
 
+// IsDurable must follow a Spend.
+func (c *redisPart) IsDurable() bool {
+	is, _ := c.durability()
+	return is
+}
+
 // keepVolatile calls off a change to durable, and reports whether one was due.
 func (c *redisPart) keepVolatile(why error) bool {
 	if is, wanted := c.durability(); is || !wanted {
@@ -87,35 +93,34 @@ func (c *redisPart) programToBoot() (_ program, err error) {
 	return c.programFor(c.durability()), err
 }
 
-// settleCache comes between the boot of a cache and its first caller.
-func (p *process) settleCache(ctx context.Context) error {
-	in := p.in
+// settle comes between the boot of a cache and its first caller.
+func (c *redisPart) settle(ctx context.Context, p *process) error {
 	if p.Settle != nil {
 		if _, err := p.converse(ctx, p.Settle); err != nil {
 			return err
 		}
 	}
 	// A Redis that was killed may have written more than it synced, and this one has loaded that.
-	if in.spec.Sync != nil {
-		if err := in.spec.Sync(ctx, app.Cache); err != nil {
+	if c.in.spec.Sync != nil {
+		if err := c.in.spec.Sync(ctx, app.Cache); err != nil {
 			return err
 		}
 	}
-	if was, _ := in.cache.durability(); was == p.durable {
+	if was, _ := c.durability(); was == p.durable {
 		return nil
 	}
-	if err := in.cache.record(p.durable); err != nil {
+	if err := c.record(p.durable); err != nil {
 		return err
 	}
 	if !p.durable {
-		in.cache.emptyVolume(ctx)
+		c.emptyVolume(ctx)
 	}
 	return nil
 }
 
-// fit restarts the cache, with its keys, if it is to become durable or to cease to be.
+// Fit restarts the cache, with its keys, if it is to become durable or to cease to be.
 // The app must not run, as it would lose its connections. Its old versions are waited for.
-func (c *redisPart) fit(ctx context.Context) error {
+func (c *redisPart) Fit(ctx context.Context) error {
 	select {
 	case c.fitting <- struct{}{}: // stops of one process must not overlap
 		defer func() { <-c.fitting }()
@@ -138,7 +143,7 @@ func (c *redisPart) fit(ctx context.Context) error {
 		case !wanted:
 			proc.stop("it was restarted to become volatile")
 		default:
-			if err := proc.checkRestartKeepsKeys(ctx); err != nil {
+			if err := c.checkRestartKeepsKeys(ctx, proc); err != nil {
 				c.keepVolatile(err)
 				continue
 			}
@@ -152,22 +157,21 @@ func (c *redisPart) fit(ctx context.Context) error {
 	}
 }
 
-// prepareCache makes the cache durable before a candidate that needs it so can take a job. stopFirst ends the current version.
-func (c *Candidate) prepareCache(ctx context.Context, stopFirst func(reason string) error) error {
-	in := c.in
-	if !queuesJobs(c.release) {
+// PrepareFor makes the cache durable before a candidate that needs it so can take a job. stopApp ends the current version.
+func (c *redisPart) PrepareFor(ctx context.Context, next app.Release, stopApp func(reason string) error) error {
+	if !queuesJobs(next) {
 		return nil
-	} else if !in.cache.mustBeDurable(c.release, false) {
-		return in.Ensure(ctx, app.Cache)
+	} else if !c.mustBeDurable(next, false) {
+		return c.Ensure(ctx)
 	}
-	if is, _ := in.cache.durability(); !is {
-		if err := stopFirst("Redis restarts with its keys to become durable, so the current version"); err != nil {
+	if !c.IsDurable() {
+		if err := stopApp("Redis restarts with its keys to become durable, so the current version"); err != nil {
 			return err
 		}
 	}
-	in.cache.changeMode(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
-	err := in.cache.fit(ctx)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return cmp.Or(err, in.cache.mode.obstacle)
+	c.changeMode(func(mode *cacheMode) { mode.forCandidate, mode.obstacle = true, nil })
+	err := c.Fit(ctx)
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	return cmp.Or(err, c.mode.obstacle)
 }
