@@ -108,23 +108,23 @@ func failedDeployChangesNothing(t *testing.T, c *harness.Cluster, name string) {
 
 func filesAndRollbacksSpareWhatWasSetByHand(t *testing.T, c *harness.Cluster, name string) {
 	env := func() string { return strings.ReplaceAll(c.Tidewell("env", "list", name), "\n", " ") }
-	dir := siteFolder(t, map[string]string{".env": "DEBUG=1\nSECRET=old"})
+	dir := siteFolder(t, map[string]string{".env": "COLOR=1\nSECRET=old"})
 	require.NoError(t, exec.Command("sh", "-c", `cd "$0" && git init && git add --force .env`, dir).Run())
 	require.Contains(t, succeeds(t, c, "deploy", name, dir), "git tracks it")
 	require.Empty(t, env())
 	c.Deploy(name, dir, "--env-file", filepath.Join(dir, ".env"))
-	require.Equal(t, "DEBUG=1 SECRET=old", env())
+	require.Equal(t, "COLOR=1 SECRET=old", env())
 
 	c.Tidewell("env", "set", name, "SECRET=rotated", "EXTRA=1")
 	require.NoError(t, exec.Command("git", "-C", dir, "rm", "--cached", ".env").Run())
-	harness.WriteFiles(t, dir, map[string]string{".env": "DEBUG=0\nSECRET=old"})
+	harness.WriteFiles(t, dir, map[string]string{".env": "COLOR=0\nSECRET=old"})
 	require.Contains(t, succeeds(t, c, "deploy", name, dir), "values of SECRET,")
-	require.Equal(t, "DEBUG=0 EXTRA=1 SECRET=rotated", env())
+	require.Equal(t, "COLOR=0 EXTRA=1 SECRET=rotated", env())
 
 	require.NotContains(t, succeeds(t, c, "rollback", name, "v2", "--keep-env"), "SECRET")
-	require.Equal(t, "DEBUG=0 EXTRA=1 SECRET=rotated", env())
-	require.Contains(t, succeeds(t, c, "rollback", name, "v2"), ": DEBUG, EXTRA (removed), SECRET.")
-	require.Equal(t, "DEBUG=1 SECRET=old", env())
+	require.Equal(t, "COLOR=0 EXTRA=1 SECRET=rotated", env())
+	require.Contains(t, succeeds(t, c, "rollback", name, "v2"), ": COLOR, EXTRA (removed), SECRET.")
+	require.Equal(t, "COLOR=1 SECRET=old", env())
 }
 
 func envRestartAndRollback(t *testing.T, c *harness.Cluster, name string) {

@@ -21,7 +21,7 @@ func TestARemovedNodeKeepsTheReleaseThatItsForkWillNeed(t *testing.T) {
 	nodes, err := c.API(survivor).Nodes(c.Context(), client.NodeQuery{})
 	require.NoError(t, err)
 	survivor.Stop(c.Context())
-	c.Deploy("site", harness.Folder(t, map[string]string{"index.html": "second", "second-release": "2"}))
+	c.Deploy("site", harness.Folder(t, map[string]string{"index.html": "second", "second-release": "2"}), "--static", ".")
 	for _, n := range lost {
 		n.Kill()
 		n.Argv = append([]string{"env", "TIDEWELL_AT_MOST_GRACE=1s", "TIDEWELL_AT_MOST_SWEEP=200ms"}, n.Argv...)

@@ -62,6 +62,7 @@ type Grade int
 const (
 	Crashes Grade = iota
 	TurnsAway
+	Forbids
 	Serves
 )
 
@@ -78,7 +79,9 @@ func grade(r *http.Response, isHealthPath bool) Grade {
 	switch status := r.StatusCode; {
 	case !isTheApps(r), status == http.StatusInternalServerError:
 		return Crashes
-	case status == http.StatusUnauthorized, status == http.StatusForbidden, status == http.StatusTooManyRequests:
+	case status == http.StatusForbidden: // as development servers answer for a name that they do not know
+		return Forbids
+	case status == http.StatusUnauthorized, status == http.StatusTooManyRequests:
 		return Serves
 	case status == http.StatusBadRequest, status > http.StatusBadRequest && isHealthPath,
 		status == http.StatusServiceUnavailable && r.Header.Get("Retry-After") == "":

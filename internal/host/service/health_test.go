@@ -65,3 +65,12 @@ func TestAReleaseThatHasLostItsRoutesDoesWorseThanOneThatServes(t *testing.T) {
 	given := grade(&http.Response{StatusCode: http.StatusNotFound}, false)
 	known.Bug(t, "release-of-404s-goes-live", func(t known.T) { require.Less(t, given, Serves) })
 }
+
+func TestAReleaseThatForbidsDoesWorseThanOneThatServes(t *testing.T) {
+	for _, isHealthPath := range []bool{false, true} {
+		of := func(status int) Grade { return grade(&http.Response{StatusCode: status}, isHealthPath) }
+		assert.Less(t, of(http.StatusForbidden), of(http.StatusOK))
+		assert.Less(t, of(http.StatusBadRequest), of(http.StatusForbidden))
+		assert.Equal(t, of(http.StatusOK), of(http.StatusUnauthorized), "a login")
+	}
+}

@@ -25,6 +25,8 @@ var alwaysExcluded = []string{".git", "/.env"}
 type project struct {
 	// dotenv and configEnv are the variables of the folder's own .env and of tidewell.toml.
 	dotenv, configEnv map[string]string
+	// dotenvText is what was read of .env or of --env-file.
+	dotenvText []byte
 
 	commands procfile.Procfile
 	config   procfile.Config
@@ -42,7 +44,7 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 	commands, commandsErr := readOptional(folder, "Procfile", procfile.Parse)
 	file, configErr := readOptional(folder, "tidewell.toml", procfile.ParseConfig)
 	ignored, ignoreErr := readOptional(folder, ".tidewellignore", procfile.ParseIgnore)
-	dotenv, dotenvErr := readDotenv(ctx, folder, envFile)
+	dotenv, dotenvText, dotenvErr := readDotenv(ctx, folder, envFile)
 	assigned, assignErr := parseAssignments(assignments)
 	if err := errors.Join(commandsErr, configErr, ignoreErr, dotenvErr, assignErr); err != nil {
 		return project{}, err
@@ -60,12 +62,16 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 	if flags.Cron != nil {
 		config.Cron = flags.Cron
 	}
+	onPurpose := map[string]string{}
+	maps.Copy(onPurpose, file.Env)
+	maps.Copy(onPurpose, assigned)
+	maps.Copy(config.Env, turnOffDevelopment(dotenv, onPurpose, cmp.Or(envFile, ".env")))
 	maps.Copy(config.Env, file.Env)
 	maps.Copy(config.Env, dotenv)
 	if envFile != "" {
 		dotenv = nil
 	}
-	return project{commands: commands, config: config, dotenv: dotenv, configEnv: file.Env, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
+	return project{commands: commands, config: config, dotenv: dotenv, dotenvText: dotenvText, configEnv: file.Env, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
 }
 
 func readOptional[T any](folder, name string, parse func([]byte) (T, error)) (parsed T, err error) {

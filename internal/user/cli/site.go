@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,22 +18,68 @@ import (
 	"tidewell/internal/user/detect"
 )
 
-// hideVariables keeps the files of variables out of a site, and names those that a visitor might look for. A build gets the ones that its tools read.
-func hideVariables(found *detect.App, folder, envFile string, exclude []string) {
+// trimSite leaves out what a site must not publish, and refuses a doubtful one. It returns the project's patterns with those that nothing may undo.
+func trimSite(ctx context.Context, found *detect.App, folder, envFile string, p project) ([]string, error) {
+	exclude := slices.Concat(p.config.Exclude, hideVariables(ctx, found, folder, envFile, p))
+	if err := leaveOutIgnored(ctx, found, folder, exclude); err != nil {
+		return nil, err
+	}
+	all := slices.Concat(found.Exclude, exclude)
+	if len(found.Plan.Publish) == 0 {
+		nameLostLinks(folder, all)
+	}
+	return exclude, found.CheckGuessedSite(folder, all)
+}
+
+// hideVariables returns patterns for the files of variables, and names those that a visitor might look for. A build gets the ones that its tools read.
+func hideVariables(ctx context.Context, found *detect.App, folder, envFile string, p project) (hidden []string) {
+	exclude := p.config.Exclude
 	uploaded, _ := bundle.Without(bundle.DirFS(folder), slices.Concat(found.Exclude, exclude)) // the upload meets the same error
 	forTools, _ := fs.Glob(uploaded, ".env.*")
 	if forTools = behindLinksIn(folder, forTools); len(found.Plan.Steps) == 0 {
 		forTools = nil
 	}
 	found.RemoveOnceBuilt(forTools)
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(variableFiles(folder, envFile), behindLinksIn(folder, textsNamedEnv(uploaded))...)))) {
+	others := slices.Concat(textsNamedEnv(uploaded), copiesOf(uploaded, p.dotenvText), sameInClone(ctx, folder, envFile))
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(variableFiles(folder, envFile), behindLinksIn(folder, others)...)))) {
 		if !slices.Contains(forTools, name) {
-			found.Exclude = append(found.Exclude, "/"+strings.ReplaceAll(regexp.QuoteMeta(name), " ", `\ `))
+			hidden = append(hidden, exactly(name))
 		}
 		if _, err := fs.Stat(uploaded, name); err == nil && !app.IsHiddenInSite(name) {
 			fmt.Fprintf(os.Stderr, "Leaving %s out of the site, since it may hold variables.\n", name)
 		}
 	}
+	return hidden
+}
+
+// copiesOf finds the file that variables were read from by its text, as they may have come through a pipe or from a copy.
+func copiesOf(files fs.FS, text []byte) (names []string) {
+	if !bytes.Contains(text, []byte("=")) {
+		return nil
+	}
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if info, err := fs.Stat(files, name); err == nil && info.Mode().IsRegular() && info.Size() == int64(len(text)) {
+			if own, _ := fs.ReadFile(files, name); bytes.Equal(own, text) {
+				names = append(names, name)
+			}
+		}
+		return nil
+	})
+	return names
+}
+
+// sameInClone returns the place that envFile has in its own repository, within that of folder, which may be a clone at another commit.
+func sameInClone(ctx context.Context, folder, envFile string) []string {
+	file := behindLinks(envFile)
+	if envFile == "" || file == "" {
+		return nil
+	}
+	prefix, fileErr := git(ctx, filepath.Dir(file), "rev-parse", "--show-prefix")
+	top, folderErr := git(ctx, folder, "rev-parse", "--show-toplevel")
+	if fileErr != nil || folderErr != nil {
+		return nil
+	}
+	return []string{filepath.Join(top, prefix, filepath.Base(file))}
 }
 
 // variableFiles returns the files that hold the app's variables, whichever links lead to them.

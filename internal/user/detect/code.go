@@ -36,3 +36,5 @@ func (f *folder) code(names ...string) string {
 	}
 	return all.String()
 }
+
+var scriptName = regexp.MustCompile(`\.[cm]?[jt]s$`)

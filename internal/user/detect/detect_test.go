@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -24,6 +25,9 @@ func describe(t *testing.T, given Given, project files) string {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644))
 	}
 	found, err := Folder(dir, given)
+	if err == nil {
+		err = found.CheckGuessedSite(dir, slices.Concat(found.Exclude, given.Exclude))
+	}
 	if err != nil {
 		return "error: " + strings.ReplaceAll(err.Error(), dir, "")
 	}
@@ -105,9 +109,9 @@ var cases = map[string]struct {
 	"php":           {Given{}, files{"index.php": "", "index.html": ""}, []string{"error:"}},
 	"form":          {Given{}, files{"contact.php": "", "index.html": ""}, []string{"error:", `static = "."`}},
 	"bare node":     {Given{}, files{"server.js": "", "index.html": ""}, []string{"error:"}},
-	"no package":    {Given{}, files{"index.js": "require('http').createServer(a)", "package.json": "{}", "index.html": ""}, []string{"web=node index.js;"}},
-	"app.js":        {Given{}, files{"app.js": "require('node:http').createServer(a)", "public/index.html": ""}, []string{"error:"}},
-	"page's script": {Given{}, files{"index.js": "document.title", "package.json": "{}", "index.html": ""}, []string{"static=pages"}},
+	"no package":    {Given{IsServer: true}, files{"index.js": "require('http').createServer(a)", "package.json": "{}", "index.html": ""}, []string{"web=node index.js;"}},
+	"app.js":        {Given{IsServer: true}, files{"app.js": "require('node:http').createServer(a)", "public/index.html": ""}, []string{"error:"}},
+	"page's script": {Given{}, files{"index.js": "document.title", "package.json": "{}", "index.html": ""}, []string{"error:", `static = "."`}},
 	"main below":    {Given{}, files{"package.json": `{"main": "src/a.js"}`, "src/a.js": "", "index.html": ""}, []string{"web=node src/a.js;"}},
 	"server below":  {Given{}, files{"package.json": "{}", "api/lib/a.ts": "import e from 'express'", "index.html": ""}, []string{"error:", `static = "."`}},
 	"python below":  {Given{}, files{"backend/requirements.txt": "", "index.html": ""}, []string{"error:", `static = "."`}},

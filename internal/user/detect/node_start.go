@@ -12,12 +12,23 @@ import (
 	"tidewell/internal/build/plan"
 )
 
-// nodeServers are packages that only a server needs.
-var nodeServers = []string{"express", "fastify", "koa", "@hapi/hapi", "hono", "restify", "polka", "socket.io", "ws", "@nestjs/core", "@adonisjs/core", "next", "nuxt", "@sveltejs/kit"}
-
 // developmentServer matches a start script that is not meant for visitors.
-var developmentServer = regexp.MustCompile(`(^|[\s&/])(vite(\s+(dev|serve|preview|--.*))?\s*$|(react-scripts|craco|react-app-rewired|docusaurus) start|(ng|vue-cli-service|webpack|gatsby|ember) (serve|develop)|` +
+var developmentServer = regexp.MustCompile(`(^|[\s&/])((react-scripts|craco|react-app-rewired|docusaurus) start|(ng|vue-cli-service|webpack|gatsby|ember) (serve|develop)|` +
 	`(astro|next|nuxt|nuxi|vitepress) (dev|preview)|webpack-dev-server|parcel\s|eleventy|live-server|lite-server|browser-sync)`)
+
+// isForDevelopment follows a script that ends by running another. Vite serves, whatever its arguments, unless it builds.
+func (p packageJSON) isForDevelopment(script string) bool {
+	for range len(p.script(script)) + 1 { // scripts may run each other in a circle
+		line := p.script(script)
+		vite := find(`(?:^|[\s&;/])(vite(?:\.js|@\S+)?(?:\s[^&;|]*)?)$`, line)
+		if developmentServer.MatchString(line) || vite != "" && !slices.Contains(strings.Fields(vite), "build") {
+			return true
+		} else if script = find(`(?:^|[\s&;])(?:npm|pnpm|yarn)\s+(?:run\s+)?([\w:.-]+)[^&;|]*$`, line); script == "" {
+			break
+		}
+	}
+	return false
+}
 
 // siteBuilder is a tool whose build makes a site.
 type siteBuilder struct {
@@ -42,12 +53,12 @@ var siteBuilders = []siteBuilder{
 }
 
 // startNode fills in Web or Static, if it can tell.
-func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP bool) {
+func startNode(f *folder, p packageJSON, given Given, found *App, manager string, usesPnP bool) {
 	script := p.firstScript("start")
 	if p.uses("@nestjs/core") {
 		script = p.firstScript("start:prod", "start")
 	}
-	if developmentServer.MatchString(p.script(script)) && (p.buildScript() != "" || f.siteFolder() != "") {
+	if p.isForDevelopment(script) && (p.buildScript() != "" || f.siteFolder() != "") {
 		script = p.firstScript("start:prod")
 	}
 	builds, builder := p.buildScript() != "", slices.IndexFunc(siteBuilders, func(b siteBuilder) bool { return p.uses(b.uses) })
@@ -86,45 +97,31 @@ func startNode(f *folder, p packageJSON, found *App, manager string, usesPnP boo
 	case builds && builder == 0:
 		site(siteBuilders[builder])
 		followStaticAdapter(f, found)
-	case builds && builder >= 0 && !p.uses(nodeServers...) && !f.startsServerByDefault(p):
-		site(siteBuilders[builder])
-	case f.first("index.html") != "" && !f.hasServer():
-		if builds {
-			site(ownScript("."))
-		}
 	default:
-		main := path.Clean(p.Main)
-		if p.Main == "" || f.first(main) == "" && (!builds || main == "index.js") { // which npm init writes, whatever there is
-			main = ""
-		}
-		if main = cmp.Or(f.first("server.js"), main, f.first("index.js", "app.js", "main.js", "server.mjs", "index.mjs", "src/server.js", "src/index.js", "src/app.js")); main != "" {
-			if found.Web = "node " + quoted(main); usesPnP {
+		entry, isDeclared := entryOf(f, p)
+		// What a script is for shows only when it runs, so a doubt goes to what the app is now, or else to its owner.
+		isServer := p.script("start") == "" && (entry == "server.js" && !given.IsSite || entry != "" && given.IsServer)
+		switch isBuiltSite := builds && builder >= 0; {
+		case isBuiltSite && !isServer:
+			if site(siteBuilders[builder]); isDeclared && p.script("start") == "" && !given.IsSite {
+				f.err = cmp.Or(f.err, f.siteOrServer(entry+" may be a server or a part of the site", found.Plan.Publish[0]))
+			}
+		case entry != "" && (isServer || f.siteFolder() == "" || !given.IsSite && (isDeclared || f.siteFolder() != ".")):
+			if found.Web = "node " + quoted(entry); usesPnP {
 				found.Web = "yarn " + found.Web
 			}
-		} else if pages := f.siteFolder(); pages != "" && builds && !f.hasServer() {
-			site(ownScript(pages))
-			found.ownPages = pages
 		}
 	}
 }
 
-// ownScript stands for an unknown tool, which builds into a usual folder or beside the pages.
-func ownScript(pages string) siteBuilder {
-	publish := []string{"dist", "build", "out", "_site", "public"}
-	if !slices.Contains(publish, pages) {
-		publish = append(publish, pages)
+// entryOf returns the script that Node would be started with, or "", and whether the package means it to be.
+func entryOf(f *folder, p packageJSON) (entry string, isDeclared bool) {
+	main := path.Clean(p.Main)
+	if p.Main == "" || f.first(main) == "" && (p.buildScript() == "" || main == "index.js") { // which npm init writes, whatever there is
+		main = ""
 	}
-	return siteBuilder{name: "its build script", kind: app.StaticPages, publish: publish}
-}
-
-// noRivalOf fails a build that leaves another front page than the one in pages: either may be the site's, and the other a template or a report.
-func noRivalOf(pages string, folders []string) plan.Step {
-	return plan.Step{
-		Title: "Find the site",
-		Command: "own=" + pages + "/index.html; for dir in " + strings.Join(folders, " ") +
-			`; do test ! -e $dir/index.html || test ! -e $own || cmp -s $dir/index.html $own || { echo "The build's own site would be: static = \"$dir\""; exit 1; }; done`,
-		Advice: "two folders have different front pages: add the line above to tidewell.toml if " + pages + " holds only the source, and else name " + pages + " in that line",
-	}
+	entry = cmp.Or(f.first("server.js"), main, f.first("index.js", "app.js", "main.js", "server.mjs", "index.mjs", "src/server.js", "src/index.js", "src/app.js"))
+	return entry, strings.HasPrefix(path.Base(entry), "server.") || entry == main && main != "index.js" && f.first(main) != ""
 }
 
 // followStaticAdapter reads where SvelteKit puts its pages, and which of them draws those that have no file.

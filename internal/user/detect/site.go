@@ -28,6 +28,7 @@ func (f *folder) namedSite(present []language, version string, given Given) (App
 		found.Plan.Steps = []plan.Step{{Title: buildTitle, Command: given.Build}}
 	}
 	if slices.ContainsFunc(found.Plan.Steps, func(s plan.Step) bool { return s.Title == buildTitle }) {
+		found.Site = site
 		found.Web, found.Release, found.Static, found.Plan.Publish = "", "", cmp.Or(found.Static, app.StaticPages), []string{site}
 		return found, nil
 	} else if f.first(path.Join(site, "index.html"), path.Join(site, app.OlderIndex)) == "" {
@@ -39,9 +40,9 @@ func (f *folder) namedSite(present []language, version string, given Given) (App
 // plainSite is cut out on the node, so that the user's patterns mean what they say from the top.
 func (f *folder) plainSite(dir string) App {
 	if dir == "." {
-		return App{Summary: "a static site", Static: app.StaticPages}
+		return App{Summary: "a static site", Static: app.StaticPages, Site: dir}
 	}
-	found := App{Summary: "a static site in " + dir, Static: app.StaticPages, Plan: plan.Plan{Publish: []string{dir}}}
+	found := App{Summary: "a static site in " + dir, Static: app.StaticPages, Site: dir, Plan: plan.Plan{Publish: []string{dir}}}
 	if top, _, _ := strings.Cut(dir, "/"); !f.linksOutOf(top) {
 		found.Exclude = []string{"/*", "!/" + regexp.QuoteMeta(top)}
 	}

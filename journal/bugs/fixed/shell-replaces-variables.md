@@ -1,6 +1,6 @@
 # A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, at `5ca15c95`.
 
@@ -8,6 +8,6 @@ Status: open. Rank C.
 
 **Cause.** `/bin/sh` runs each line of a Procfile, and sets these as it starts.
 
-**Why it is open.** Nothing was tried. Refusing these names, or passing them on, would stop apps whose `.env` was written by `env`, and which work since the shell corrects `PWD`.
+**First fix.** Those names and `OPTIND` are refused. An app whose `.env` was written by `env` must remove a line. One that has such a variable already keeps running.
 
-**Test.** `TestAVariableWithAShellsNameReachesTheApp`.
+**Test.** `TestAVariableThatTheShellWouldReplaceIsRefused`.
