@@ -203,7 +203,7 @@ func largeUploadsShareTheirFiles(t *testing.T, c *harness.Cluster, name string) 
 	var copies []os.FileInfo
 	for i := range 3 { // the first is stored as it came
 		harness.WriteFiles(t, dir, map[string]string{"index.html": fmt.Sprint(i)})
-		c.Deploy(name, dir)
+		c.Deploy(name, dir, "--static", ".")
 		require.Equal(t, fmt.Sprint(i), c.Get(c.Nodes[2], name, "/").Body)
 		info, err := os.Stat(filepath.Join(c.Owner(name).Dir, "releases/v1", releases(t, c, name)[i].Bundle, "files/large"))
 		require.NoError(t, err)
