@@ -34,6 +34,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
 | Data and ownership | [shared-release-files](design/shared-release-files.md) | A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links. |
+| Data and ownership | [sites-are-named](design/sites-are-named.md) | Only a known builder's output, a named folder or a folder of nothing but pages is published, and git says what to leave out. |
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
@@ -186,11 +187,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
-| [go-namesakes](bugs/open/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`. | partly fixed |
 | [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | partly fixed |
-| [local-install-ends-builds](bugs/open/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | partly fixed |
 | [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
-| [wrapper-hides-mode](bugs/open/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
@@ -226,7 +224,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
-| [shell-replaces-variables](bugs/open/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | open |
 | [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | partly fixed |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
@@ -298,6 +295,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [destroy-on-full-disks-not-fenced](bugs/fixed/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app could serve again, and was deleted when the cut healed. | fixed |
+| [dotenv-turns-on-development](bugs/fixed/dotenv-turns-on-development.md) | A | A laptop's `.env` turned development mode on in production. | fixed |
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [express-script-is-published](bugs/fixed/express-script-is-published.md) | A | A site published an Express script that lay in `public`. | fixed |
@@ -306,6 +304,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
 | [flask-skips-its-wsgi-file](bugs/fixed/flask-skips-its-wsgi-file.md) | A | A Flask app was started by its bare factory, without the settings of its `wsgi.py`. | fixed |
 | [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
+| [guessed-site-leaks](bugs/fixed/guessed-site-leaks.md) | A | A site published the source of a server that was on no list, and files that git ignores. | fixed |
 | [half-upgrade-splits-home](bugs/fixed/half-upgrade-splits-home.md) | A | In a half-finished upgrade an app had two homes, and lost what it wrote in one. | fixed |
 | [half-upgrade-visitors-local](bugs/fixed/half-upgrade-visitors-local.md) | A | After a sleep in a half-finished upgrade, an app saw its visitors as 127.0.0.1. | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
@@ -485,6 +484,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [freeze-leaves-traces](bugs/fixed/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | closed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
+| [go-namesakes](bugs/fixed/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [grants-dropped-unnamed](bugs/fixed/grants-dropped-unnamed.md) | B | A backup and its restore undid an app's `REVOKE`, and neither said so. | fixed |
 | [guessed-answers](bugs/fixed/guessed-answers.md) | B | A plain `curl` of a health path could get `ok` in place of its page. | fixed |
@@ -502,6 +502,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
+| [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | fixed |
 | [lone-dump-guesses-operator](bugs/fixed/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gave a definition the `=` on the app's search path, though it was made without that. | fixed |
 | [lost-app-passed-in-silence](bugs/fixed/lost-app-passed-in-silence.md) | B | A whole restore exited 0 without naming a lost app of which the archive had nothing. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
@@ -529,6 +530,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [postgis-stock-rows-not-dumped](bugs/fixed/postgis-stock-rows-not-dumped.md) | B | A change to one of PostGIS's stock reference systems is in no backup. | closed |
+| [preview-server-blocks-visitors](bugs/fixed/preview-server-blocks-visitors.md) | B | A deploy of `vite preview --host` succeeded, and every visitor got 403. | fixed |
 | [psql-goes-elsewhere](bugs/fixed/psql-goes-elsewhere.md) | B | With `PGHOSTADDR` set, `tidewell psql` went to that server. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [rails-keeps-old-assets](bugs/fixed/rails-keeps-old-assets.md) | B | A Rails redeploy served assets with the old variables and texts. | fixed |
@@ -581,6 +583,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
+| [wrapper-hides-mode](bugs/fixed/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | fixed |
 | [yarn-keeps-old-archive](bugs/fixed/yarn-keeps-old-archive.md) | B | With Yarn 1, a redeploy ran the old code of a local archive that had changed. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
@@ -814,6 +817,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-disk-looks-empty](bugs/fixed/shared-disk-looks-empty.md) | C | Where several nodes shared a disk that other data had nearly filled, replicas went on moving to it until it was cramped. | fixed |
 | [shared-folder-stays-away](bugs/fixed/shared-folder-stays-away.md) | C | A shared folder or file that was away at a wake stayed empty until the next sleep. | fixed |
 | [shared-link-not-found](bugs/fixed/shared-link-not-found.md) | C | A socket, file or folder that was shared by a path with a link outside `/opt` was not found by that path. | fixed |
+| [shell-replaces-variables](bugs/fixed/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [site-lacks-older-names](bugs/fixed/site-lacks-older-names.md) | C | A site gave 404 for a folder with an `index.htm`, and sent `.svgz` as an archive. | fixed |

@@ -19,7 +19,7 @@ Of the earlier leads, these did not reproduce: L1 to L4, L6, L8, L10, L16, L19, 
 | The engine | 4 | An alarm for `sigtimedwait` failed other threads' calls, and was undone. A wake of 400 threads in `usleep` takes twice as long |
 | Backups, history and the archive | 6 | A dump that gave way to every lock never ended. The others were cases that the fixes had missed |
 | The cluster | 3 | Two, both kept: [a hung disk is left later](../bugs/open/upload-pins-hung-home.md), and a takeover from the only holder of the images takes 2 to 4 s more |
-| The mends of the first two rows | 2 | Taking rules back opened [two](../bugs/open/go-namesakes.md) [bugs](../bugs/open/wrapper-hides-mode.md) again in part |
+| The mends of the first two rows | 2 | Taking rules back opened [two](../bugs/fixed/go-namesakes.md) [bugs](../bugs/fixed/wrapper-hides-mode.md) again in part |
 
 ## Leads
 
