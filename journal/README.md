@@ -34,6 +34,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
 | Data and ownership | [shared-release-files](design/shared-release-files.md) | A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links. |
+| Data and ownership | [sites-are-named](design/sites-are-named.md) | Only a known builder's output, a named folder or a folder of nothing but pages is published, and git says what to leave out. |
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
@@ -67,11 +68,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [noticing](design/noticing.md) | The monotonic clock skips a sleep; `/data` keeps its device number. Stands: all but the clock. |
 | Saving and waking processes | [outbound](design/outbound.md) | Outbound connections are steered to the node, so that they pass the gate. Stands: yes. |
 | Saving and waking processes | [own-overlays](design/own-overlays.md) | Each awake stack sees read-only files through its own overlays, so that its locks meet no other stack's. |
+| Saving and waking processes | [parts-and-kinds](design/parts-and-kinds.md) | How `host.Instance` was split into three parts with hooks, why they still share one lock, and how backups and deploys left it. |
 | Saving and waking processes | [peer-pids-and-inodes](design/peer-pids-and-inodes.md) | A stand-in with the old pid makes each Unix socket again, but nothing in Linux chooses an inode number. |
 | Saving and waking processes | [sandbox](design/sandbox.md) | Sandboxes are made ahead of time. Stands: yes. |
 | Saving and waking processes | [services](design/services.md) | PostgreSQL keeps its defaults, new databases are copies, and work is watched from outside. Stands: yes. |
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
 | Saving and waking processes | [time-asleep](design/time-asleep.md) | The monotonic clock counts a sleep; children resume first, and the first request waits for the timers that fell due. Stands: yes. |
+| Saving and waking processes | [timed-work](design/timed-work.md) | An app with a scheduler library, or a worker of an unknown queue, does not sleep until its owner says that it may. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
@@ -99,6 +102,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [directory-failures](design/directory-failures.md) | Stacks vouch for their domains, listings and recovery do with what answers, and slow nodes say so. Stands: yes. |
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
 | The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
+| The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
 | The cluster and its front | [order-of-deploys](design/order-of-deploys.md) | The deploy that began last stays, and a maintenance page sets no bar for the server that it stood in for. |
@@ -184,18 +188,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | A | While a replica's disk is down to its last 96 to 288 MiB, an app's writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
-| [wiped-seed-founds-again](bugs/open/wiped-seed-founds-again.md) | A | A single seed whose whole machine is installed again while it is cut off founds a second cluster, whose apps later become forks. | partly fixed |
-| [go-namesakes](bugs/open/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`. | partly fixed |
-| [guessed-answers](bugs/open/guessed-answers.md) | B | A plain `curl` of a health path can get `ok` for its page, and a release that gives only 404 goes live if it has no health path. | open |
-| [hidden-kernel-state](bugs/open/hidden-kernel-state.md) | B | A wake changes four kinds of descriptor state that Linux does not show or cannot set. | partly fixed |
-| [local-install-ends-builds](bugs/open/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | partly fixed |
-| [twice-restored-forgets-first](bugs/open/twice-restored-forgets-first.md) | B | An app that was restored twice can lose a token or regain a removed domain, if its first cluster's archive is restored again. | open |
-| [unpublished-addresses-are-open](bugs/open/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | partly fixed |
-| [updates-beside-awake-stacks](bugs/open/updates-beside-awake-stacks.md) | B | After a file that an awake stack holds is updated, its new commands miss its locks on read-only files. With under 140 MiB free, or during an update, PostgreSQL can load modules of another build. | partly fixed |
-| [wrapper-hides-mode](bugs/open/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | partly fixed |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
-| [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s, or a drain of a slow disk, makes awake stacks boot with an empty cache. | partly fixed |
+| [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
@@ -225,10 +220,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
+| [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
-| [shell-replaces-variables](bugs/open/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | open |
-| [sidekiq-cron-gets-no-wake](bugs/open/sidekiq-cron-gets-no-wake.md) | C | A sleeping app is not woken for a sidekiq-cron rule in English or in Rails' own time zone, and a new job of a Sidekiq behind a proxy can be frozen with no wake. | partly fixed |
+| [sidekiq-behind-proxy](bugs/open/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself. | partly fixed |
@@ -299,6 +294,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [destroy-on-full-disks-not-fenced](bugs/fixed/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app could serve again, and was deleted when the cut healed. | fixed |
+| [dotenv-turns-on-development](bugs/fixed/dotenv-turns-on-development.md) | A | A laptop's `.env` turned development mode on in production. | fixed |
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
 | [express-script-is-published](bugs/fixed/express-script-is-published.md) | A | A site published an Express script that lay in `public`. | fixed |
@@ -307,6 +303,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [files-born-in-1970](bugs/fixed/files-born-in-1970.md) | A | Files in `/data` had no time of birth. | fixed |
 | [flask-skips-its-wsgi-file](bugs/fixed/flask-skips-its-wsgi-file.md) | A | A Flask app was started by its bare factory, without the settings of its `wsgi.py`. | fixed |
 | [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
+| [guessed-site-leaks](bugs/fixed/guessed-site-leaks.md) | A | A site published the source of a server that was on no list, and files that git ignores. | fixed |
 | [half-upgrade-splits-home](bugs/fixed/half-upgrade-splits-home.md) | A | In a half-finished upgrade an app had two homes, and lost what it wrote in one. | fixed |
 | [half-upgrade-visitors-local](bugs/fixed/half-upgrade-visitors-local.md) | A | After a sleep in a half-finished upgrade, an app saw its visitors as 127.0.0.1. | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
@@ -370,6 +367,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [volume-in-tmp-is-memory](bugs/fixed/volume-in-tmp-is-memory.md) | A | An image's `VOLUME` beneath `/tmp` was memory, so a boot emptied it. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
+| [wiped-seed-founds-again](bugs/fixed/wiped-seed-founds-again.md) | A | A single seed whose whole machine is installed again while it is cut off founds a second cluster, whose apps later become forks. | fixed |
 | [workers-off-drops-jobs](bugs/fixed/workers-off-drops-jobs.md) | A | With its workers turned off, an app lost its waiting jobs in a crash | fixed |
 | [wrong-clock-drops-points](bugs/fixed/wrong-clock-drops-points.md) | A | One node's wrong clock dropped the points of every app that it was home to | fixed |
 | [ws-server-is-published](bugs/fixed/ws-server-is-published.md) | A | A site published a `ws` server that lay in `public`. | fixed |
@@ -485,13 +483,16 @@ A closed one needed no fix, or has none and is a stated limit.
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [freeze-leaves-traces](bugs/fixed/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | closed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
+| [go-namesakes](bugs/fixed/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
 | [grants-dropped-unnamed](bugs/fixed/grants-dropped-unnamed.md) | B | A backup and its restore undid an app's `REVOKE`, and neither said so. | fixed |
+| [guessed-answers](bugs/fixed/guessed-answers.md) | B | A plain `curl` of a health path could get `ok` in place of its page. | fixed |
 | [half-upgrade-ignores-point](bugs/fixed/half-upgrade-ignores-point.md) | B | During an upgrade, `restore-cluster --point` restored the newest point. | fixed |
 | [hangups-count-as-errors](bugs/fixed/hangups-count-as-errors.md) | B | Visitors who left were counted as failures, and the first real failures were not seen. | fixed |
 | [headless-database-in-tmp](bugs/fixed/headless-database-in-tmp.md) | B | An empty or encrypted SQLite database in `/tmp` with an unusual name was saved, and then its connections did not exclude each other. | fixed |
 | [health-path-hides-page](bugs/fixed/health-path-hides-page.md) | B | Visitors got the platform's `ok` for a page that was also the health path. | fixed |
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
+| [hidden-kernel-state](bugs/fixed/hidden-kernel-state.md) | B | A wake changed four kinds of descriptor state that Linux does not show or cannot set. | fixed |
 | [hint-reaches-old-app](bugs/fixed/hint-reaches-old-app.md) | B | A moved domain reached its old app, if that app had not been told of the move | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [ignored-packages-skip-build](bugs/fixed/ignored-packages-skip-build.md) | B | A folder whose packages were left out of the upload was not built. | fixed |
@@ -501,6 +502,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
+| [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | fixed |
 | [lone-dump-guesses-operator](bugs/fixed/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gave a definition the `=` on the app's search path, though it was made without that. | fixed |
 | [lost-app-passed-in-silence](bugs/fixed/lost-app-passed-in-silence.md) | B | A whole restore exited 0 without naming a lost app of which the archive had nothing. | fixed |
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
@@ -512,6 +514,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [next-page-goes-back](bugs/fixed/next-page-goes-back.md) | B | A page that Next.js had refreshed went back to that of build time at each boot. | fixed |
 | [next-page-goes-back-elsewhere](bugs/fixed/next-page-goes-back-elsewhere.md) | B | A page that Next.js had refreshed went back at a restart, if its build was not in `.next`. | fixed |
 | [no-start-booted-after-crash](bugs/fixed/no-start-booted-after-crash.md) | B | A crash during an import booted a release that was deployed with `--no-start`. | fixed |
+| [node-cpu-time-runs-back](bugs/fixed/node-cpu-time-runs-back.md) | B | A Node app with `prom-client` crashed at the first scrape after a wake. | fixed |
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [old-shard-undoes-destroy-in-archive](bugs/fixed/old-shard-undoes-destroy-in-archive.md) | B | After a shard was recovered from an old copy, the archive undid a `destroy`. | fixed |
@@ -528,6 +531,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [poll-changes-register](bugs/fixed/poll-changes-register.md) | B | A wake lowered the register that holds `poll`'s timeout, and inline code went on using it. | fixed |
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [postgis-stock-rows-not-dumped](bugs/fixed/postgis-stock-rows-not-dumped.md) | B | A change to one of PostGIS's stock reference systems is in no backup. | closed |
+| [preview-server-blocks-visitors](bugs/fixed/preview-server-blocks-visitors.md) | B | A deploy of `vite preview --host` succeeded, and every visitor got 403. | fixed |
 | [psql-goes-elsewhere](bugs/fixed/psql-goes-elsewhere.md) | B | With `PGHOSTADDR` set, `tidewell psql` went to that server. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [rails-keeps-old-assets](bugs/fixed/rails-keeps-old-assets.md) | B | A Rails redeploy served assets with the old variables and texts. | fixed |
@@ -573,11 +577,15 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tunnel-drops-unread-input](bugs/fixed/tunnel-drops-unread-input.md) | B | A client that writes much into a tunnel and closes without reading loses a part of its input, as it does with no tunnel. | closed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [twice-restored-app-returns](bugs/fixed/twice-restored-app-returns.md) | B | An app that was lost and restored twice came back after its `destroy`, with its oldest data. | fixed |
+| [twice-restored-forgets-first](bugs/fixed/twice-restored-forgets-first.md) | B | An app that was restored twice can lose a token or regain a removed domain, if its first cluster's archive is restored again. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
 | [undo-takes-cache-back](bugs/fixed/undo-takes-cache-back.md) | B | After an undone rewind, a durable cache served older values than clients had seen. | fixed |
+| [unpublished-addresses-are-open](bugs/fixed/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | fixed |
+| [updates-beside-awake-stacks](bugs/fixed/updates-beside-awake-stacks.md) | B | After a file that an awake stack held was updated, its new commands missed its locks on read-only files. With under 140 MiB free, PostgreSQL could load modules of another build. | fixed |
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
+| [wrapper-hides-mode](bugs/fixed/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | fixed |
 | [yarn-keeps-old-archive](bugs/fixed/yarn-keeps-old-archive.md) | B | With Yarn 1, a redeploy ran the old code of a local archive that had changed. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
@@ -671,6 +679,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [absent-founders-await-each-other](bugs/fixed/absent-founders-await-each-other.md) | C | Two voters without a log waited for each other. | fixed |
 | [absent-token-revoked-for-good](bugs/fixed/absent-token-revoked-for-good.md) | C | Revoking a token that did not exist kept every later token of that name out of restores. | fixed |
 | [app-with-no-copy-is-not-restored](bugs/fixed/app-with-no-copy-is-not-restored.md) | C | `restore-cluster` failed for an app whose nodes had all been removed. | fixed |
+| [archive-misreads-stores](bugs/fixed/archive-misreads-stores.md) | C | The archive fell behind for an object in cold storage, a slow completion, or parts of unequal size. | fixed |
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
 | [backup-fails-on-later-postgres](bugs/fixed/backup-fails-on-later-postgres.md) | C | On PostgreSQL 17, backups failed at `transaction_timeout`, and on a node that had started with 15 | fixed |
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
@@ -700,6 +709,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
+| [destroy-fails-prepare-reboot](bugs/fixed/destroy-fails-prepare-reboot.md) | C | `prepare-reboot` failed if an app was destroyed while it ran. | fixed |
 | [destroy-lifts-ceiling](bugs/fixed/destroy-lifts-ceiling.md) | C | A limited token could destroy its app and deploy it again, and so get the default limits in place of lower ones. | fixed |
 | [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
@@ -809,7 +819,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-disk-looks-empty](bugs/fixed/shared-disk-looks-empty.md) | C | Where several nodes shared a disk that other data had nearly filled, replicas went on moving to it until it was cramped. | fixed |
 | [shared-folder-stays-away](bugs/fixed/shared-folder-stays-away.md) | C | A shared folder or file that was away at a wake stayed empty until the next sleep. | fixed |
 | [shared-link-not-found](bugs/fixed/shared-link-not-found.md) | C | A socket, file or folder that was shared by a path with a link outside `/opt` was not found by that path. | fixed |
+| [shell-replaces-variables](bugs/fixed/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
+| [sidekiq-cron-gets-no-wake](bugs/fixed/sidekiq-cron-gets-no-wake.md) | C | A sleeping app was not woken for a sidekiq-cron rule in English, in Rails' own time zone or in one of the gem's namespaces. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [site-lacks-older-names](bugs/fixed/site-lacks-older-names.md) | C | A site gave 404 for a folder with an `index.htm`, and sent `.svgz` as an archive. | fixed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |

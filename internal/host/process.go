@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -43,6 +42,9 @@ type program struct {
 	isCandidate bool // it is started by a deploy that is not decided
 }
 
+// isOfApp reports whether the program is the app's, or is given its files.
+func (p program) isOfApp() bool { return p.volume == app.Web }
+
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
 	p := program{Service: s, source: source, volume: app.Web, version: release.Version, offline: isOffline(release), folders: foldersOf(release, bundleDir, s.Dir)}
 	if release.OwnRoot {
@@ -54,9 +56,12 @@ func appProgram(s service.Service, source string, release app.Release, bundleDir
 }
 
 // process is one process tree in its sandbox. Whoever made it closes it, unless it
-// has become a part's: then Instance.watch does.
+// has become a part's: then part.watch does.
 type process struct {
 	program
+	versionState
+	keysState
+
 	in       *Instance
 	net      *network
 	cell     *sandbox.Cell
@@ -66,30 +71,19 @@ type process struct {
 	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
 	listener *link.Listener         // of a server
 	study    *study                 // nil unless booted
-	overlap  *overlap               // nil unless it booted beside other versions
-	// predatesProxy marks an app whose image believes X-Forwarded-* only from 127.0.0.1.
-	predatesProxy bool
-	unguide       func() // recalls guideToScratch
+	unguide  func()                 // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	chores      sync.Map               // has the open connections from dialUnlessFrozen
 	stopNote    atomic.Pointer[string] // set once a clean stop has begun
 	overdue     atomic.Bool            // that stop has run out of time
-	outlived    atomic.Bool            // the server had ended before that stop
-	workersWait bool                   // for old versions to leave; guarded by Instance.mu
-	farewell    farewell               // made by a clean stop, if there is a DataFile
-	restarts    atomic.Bool            // see restart
-	lostData    bool                   // its stop left nothing to boot from; set before gone is closed
 	discardSave func() error           // removes the latest save, unless nil; guarded by Instance.sleepMu
 
 	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
 
-	// Guarded by Instance.mu: the open connections from Dial and, once a newer version
-	// has taken the process's place, a channel that the last of them closes.
+	// Guarded by Instance.mu: the open connections from Dial.
 	dialled map[chan struct{}]func() // each is closed with its connection, which its function cuts
-	drained chan struct{}
-	held    chan struct{} // unless nil, new connections wait until it is closed
-	hurried chan struct{} // is made with drained, and gets a token when that is no longer waited for
+	held    chan struct{}            // unless nil, new connections wait until it is closed
 
 	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
 
@@ -121,7 +115,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	}
 	uid := in.uid
 	cell, err := network.box.Claim(sandbox.Tenant{
-		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.volume == app.Web,
+		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.isOfApp(),
 		ImageRoot: p.imageRoot, AppFolder: p.appDir, ShunnedDevices: p.shunned,
 	})
 	if err != nil {
@@ -149,19 +143,22 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 		proc.close()
 		return nil, err
 	}
-	if p.source == string(app.DB) {
-		proc.pinModules()
-	}
 	return proc, nil
 }
 
-func (p *process) attachVolume(ctx context.Context) error {
-	switch p.volume {
-	case "":
-		return nil
-	case app.DB:
-		p.trustExtensions() // while a wake waits for its claim
+// keeper is that of the process's volume.
+func (p *process) keeper() volumeKeeper {
+	if owner := p.in.parts[p.volume]; owner != nil {
+		return owner.kind
 	}
+	return plain{}
+}
+
+func (p *process) attachVolume(ctx context.Context) error {
+	if p.volume == "" {
+		return nil
+	}
+	p.keeper().beforeMount(p)
 	dir, err := p.in.spec.Volume(ctx, p.volume, p.in.uid)
 	if err != nil {
 		return fmt.Errorf("mount volume: %w", err)
@@ -169,15 +166,18 @@ func (p *process) attachVolume(ctx context.Context) error {
 	return p.cell.Attach(dir, sandbox.DataDir, true)
 }
 
-// attachVolumeForStart is attachVolume for a new program. It needs its folders, and could not bind where an earlier one has left a socket.
 func (p *process) attachVolumeForStart(ctx context.Context) error {
-	if err := p.attachVolume(ctx); err != nil || p.volume != app.Web {
+	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
-	if err := p.furnishFolders(ctx); err != nil || p.in.spec.RemoveDeadSockets == nil {
+	return p.keeper().afterMount(ctx, p)
+}
+
+func (p *process) attachVolumeForWake(ctx context.Context) error {
+	if err := p.attachVolume(ctx); err != nil {
 		return err
 	}
-	return p.in.spec.RemoveDeadSockets()
+	return p.keeper().afterWakeMount(p)
 }
 
 // syncer answers the program's calls of sync and the like.
@@ -186,7 +186,7 @@ func (in *Instance) syncer(p program) trap.Syncer {
 		return trap.Syncer{}
 	}
 	s := trap.Syncer{Sync: func() error { return in.spec.Sync(in.ctx, p.volume) }}
-	if p.volume == app.Web {
+	if p.isOfApp() {
 		s.Witness = in.spec.Witness
 	}
 	return s
@@ -215,25 +215,19 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.placeFiles(); err != nil {
 		return err
 	}
-	if p.source == string(app.Cache) {
-		p.hideCycleCounter()
-	}
 	if err := p.attachVolumeForStart(ctx); err != nil {
 		return err
 	}
-	if p.volume == app.DB && p.in.spec.NewDatabase {
-		if err := p.offerPrepared(ctx); err != nil {
-			return err
-		}
+	done, err := p.keeper().beforeServing(ctx, p)
+	if err != nil {
+		return err
 	}
-	if p.volume == app.DB && p.in.spec.Unlimit != nil {
-		defer p.in.spec.Unlimit(p.volume)() // a recovery may need room for tables that it then drops again
-	}
+	defer done()
 	cmd.Sync = p.in.syncer(p.program)
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return p.blame(err)
 	}
-	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.volume == app.Web})}
+	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.isOfApp()})}
 	return p.blame(p.awaitServing(ctx))
 }
 
@@ -277,47 +271,6 @@ func (p *process) fate() string {
 // leaving reports whether the process is dying or being stopped.
 func (p *process) leaving() bool {
 	return wait.Closed(p.cell.Init.Ended()) || p.stopNote.Load() != nil || p.overlap.isLost()
-}
-
-// dial connects to the process, unless a newer version has taken its place, or may have during a hold.
-func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err error) {
-	closed := make(chan struct{})
-	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
-	var uncut context.Context
-	p.in.mu.Lock()
-	if held := p.held; held != nil && !wait.Closed(held) {
-		p.in.mu.Unlock()
-		return nil, wait.On(ctx, held) == nil, context.Cause(ctx)
-	}
-	if retired = p.drained != nil; !retired {
-		uncut, p.dialled[closed] = context.WithCancel(context.Background())
-	}
-	p.in.mu.Unlock()
-	if retired {
-		return nil, true, nil
-	}
-	kills := p.cell.MemoryKills()
-	dial := p.net.box.Dial
-	if p.volume == app.Web && !p.predatesProxy {
-		dial = p.net.box.DialAsProxy
-	}
-	tcp, err := dial(ctx, p.Port)
-	if err != nil {
-		hangUp()
-		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
-	}
-	dialled := &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}
-	context.AfterFunc(uncut, func() { _ = dialled.Close() })
-	return dialled, false, nil
-}
-
-func (p *process) hangUp(closed chan struct{}) {
-	p.in.mu.Lock()
-	defer p.in.mu.Unlock()
-	close(closed)
-	if delete(p.dialled, closed); len(p.dialled) == 0 && p.drained != nil {
-		close(p.drained)
-	}
 }
 
 // close kills the tree, which must not be frozen, and frees its sandbox.

@@ -24,13 +24,10 @@ const fetchPatience = 20 * time.Second
 // Kept returns the node's copies of the files that its images map.
 func (h *Host) Kept() *kept.Store { return h.kept }
 
-// keeping says how a program's files are kept. proc is called only once it has its sandbox.
-func (h *Host) keeping(p program, proc func() *process) capture.Keeping {
-	switch {
-	case p.imageRoot != "":
+// keeping says where a program's files are kept. A container image brings its own.
+func (h *Host) keeping(p program) capture.Keeping {
+	if p.imageRoot != "" {
 		return capture.Keeping{}
-	case p.volume == app.DB:
-		return capture.Keeping{Store: h.kept, Modules: postgresModules{h.kept, proc}}
 	}
 	return capture.Keeping{Store: h.kept}
 }
@@ -56,12 +53,20 @@ func (h *Host) KeepModules() (byServer map[string]kept.Digest) {
 }
 
 // pinModules shows a PostgreSQL, whichever its version, a copy of the installed modules, which an update cannot change under it.
-// A node that is short of disk has no copy, and runs it on the installed ones.
+// A node that is short of disk has no copy, and holds the installed ones open instead.
 func (p *process) pinModules() {
 	h := p.in.host
 	for server, digest := range h.KeepModules() {
 		if err := (postgresModules{h.kept, func() *process { return p }}).Show(server, digest); err != nil {
 			h.opts.Logger.Debug("PostgreSQL runs on the installed modules", "stack", p.in.spec.ID, "error", err)
+			delete(p.modules, server)
+		}
+	}
+	for _, server := range h.opts.Programs.PostgresServers() {
+		if _, isShown := p.modules[server]; !isShown && service.PostgresModules(server) != "" {
+			if err := p.cell.Hold(service.PostgresModules(server), "*.so"); err != nil {
+				h.opts.Logger.Debug("PostgreSQL's modules are not all held", "stack", p.in.spec.ID, "error", err)
+			}
 		}
 	}
 }
@@ -153,7 +158,7 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kep
 	if found, awake := h.instances.Load(id); awake {
 		in := found.(*Instance)
 		parts, outdated = in.sealedParts(), in.runsFormerFiles()
-		if db := in.running()[app.DB]; db != nil {
+		if db := in.db.current(); db != nil {
 			installed := h.KeepModules()
 			for server, seen := range db.modules {
 				files = append(files, kept.File{Digest: seen})
@@ -193,7 +198,7 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 	defer in.mu.Unlock()
 	parts := map[app.Part]SealedPart{}
 	for name, p := range in.parts {
-		if p.start == nil {
+		if !p.isAwaited() {
 			parts[name] = p.sealed
 		}
 	}
@@ -229,7 +234,7 @@ func (in *Instance) stopForRenewal(ctx context.Context) error {
 		return nil
 	}
 	for _, name := range app.Parts {
-		if err := in.stopFrozen(ctx, name, RenewalNote); err != nil {
+		if err := in.parts[name].stopFrozen(ctx, RenewalNote); err != nil {
 			return err
 		}
 	}

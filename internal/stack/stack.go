@@ -38,7 +38,7 @@ var (
 	ErrForked = group.ErrForked
 	// ErrUnavailable means that nothing reached the stack, and a retry may succeed.
 	ErrUnavailable = errors.New("the stack is unavailable")
-	// ErrHealthy answers a request for the health path of an app that sleeps.
+	// ErrHealthy answers a request for MonitorPath while the app sleeps.
 	ErrHealthy = errors.New("the app is asleep and healthy")
 	// ErrNoRelease means that no deploy has succeeded yet.
 	ErrNoRelease = errors.New("the app has no release yet")
@@ -183,6 +183,13 @@ func (m *Manager) Held() []app.ID {
 		}
 	}
 	return ids
+}
+
+// IsGone reports whether a stack is destroyed, or has no replica here. A walk over Held asks after a failure,
+// whose error depends on the step that the stack's end has overtaken.
+func (m *Manager) IsGone(id app.ID) bool {
+	state, err := m.Peek(id)
+	return errors.Is(err, ErrUnknown) || err == nil && state.Destroyed
 }
 
 // ChoreGap stretches the time between two looks at every replica on a node that has very many, so that its idle cost stops growing.

@@ -1,0 +1,233 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host/guest"
+	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/service"
+)
+
+// RestoreRoom is how many times its limit a volume may hold during a restore: the old data, the new,
+// and the WAL and temporary files that loading it takes.
+const RestoreRoom = 3
+
+const dumpBufferBytes = 64 << 10
+
+// A restore raises the disk limit and keeps the stack awake, so it must end.
+const stallLimit, loadLimit = 2 * time.Minute, 24 * time.Hour
+
+var (
+	errStalled = fmt.Errorf("no input came for %v", stallLimit)
+	errTooLong = fmt.Errorf("it was not loaded within %v", loadLimit)
+)
+
+// interruptible returns the input as a reader that fails, also in mid-read, once ctx ends or the input stalls.
+func interruptible(ctx context.Context, input io.Reader) io.ReadCloser {
+	r, feed := io.Pipe()
+	context.AfterFunc(ctx, func() { feed.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		_, err := io.Copy(feed, stallWatch{input, func() { feed.CloseWithError(errStalled) }})
+		feed.CloseWithError(err)
+	}()
+	return r
+}
+
+// stallWatch calls stalled when one read has waited for stallLimit.
+type stallWatch struct {
+	io.Reader
+	stalled func()
+}
+
+func (w stallWatch) Read(p []byte) (int, error) {
+	defer time.AfterFunc(stallLimit, w.stalled).Stop()
+	return w.Reader.Read(p)
+}
+
+// Source is what LoadBackup puts in the place of a stack's data.
+type Source struct {
+	// Input is DataBytes of a tar archive of /data, then a dump in the plain, custom or tar format.
+	Input io.Reader
+	// DataBytes is zero if /data stays as it is.
+	DataBytes int64
+	// RoleSettings are those of ALTER ROLE, which no dump holds.
+	RoleSettings map[string]string
+	// SearchPaths are those of the app.Dump, if any.
+	SearchPaths map[string]string
+	// Redis is "keep" or "empty", or "" if the user has not said. That is needed only if it is durable.
+	Redis string
+	// Static says that the app is a site, with no process to start afterwards.
+	Static bool
+	// Notes is told what is skipped.
+	Notes io.Writer
+	// Flush returns once all that was written to the volumes is durable.
+	Flush func(context.Context) error
+	// KeepTimes, if set, has the archive unpacked, and then gives the files the times that tar cannot.
+	KeepTimes func(archive io.Reader, unpack func(io.Reader) error) error
+	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
+	CheckSize func() error
+	// BeforeSwap, if set, keeps the old data once the app has stopped. The restore goes on if it fails.
+	BeforeSwap func(context.Context) error
+}
+
+// LoadBackup builds a new database and /data beside the old ones, while the app serves.
+// Only when both are whole does it stop the app and swap them in; ctx does not end that once it has committed.
+func (k *Keeper) LoadBackup(ctx context.Context, b Source) error {
+	g, err := k.stack.Runner.Admit(ctx, k.stack.Database.IsAtFault) // a restore is the cure for that
+	if err != nil {
+		return err
+	}
+	ctx = g.Context()
+	notes, finishNotes := guest.Detach(ctx, b.Notes)
+	defer finishNotes(nil)
+	defer g.Leave()
+	b.Notes = notes
+	k.staging.setInUse(true)
+	defer k.staging.setInUse(false)
+	k.staging.loading.Store(true)
+	defer k.staging.loading.Store(false)
+	if err := k.checkRedisIsSettled(b); err != nil {
+		return err
+	}
+	cameToCommit := false
+	if err = k.stageBackup(ctx, b); err == nil {
+		cameToCommit, err = k.swapInBackup(g, b)
+	}
+	if err != nil && cameToCommit {
+		return errors.Join(fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err),
+			k.step(k.opts.Lifetime, app.DB, nil, nil, "drop_cluster")) // one that has committed has another name
+	} else if err != nil {
+		return errors.Join(fmt.Errorf("nothing was changed: %w", g.Blame(err)),
+			k.step(k.opts.Lifetime, app.Web, nil, nil, "drop_staging"), k.step(k.opts.Lifetime, app.DB, nil, nil, "drop_cluster"))
+	}
+	err = errors.Join(k.step(k.opts.Lifetime, app.Web, nil, nil, "drop_staging"), b.Flush(k.opts.Lifetime))
+	if !b.Static {
+		err = errors.Join(err, k.stack.App.Ensure(ctx))
+	}
+	if err != nil {
+		return fmt.Errorf("the data is restored, but: %w", err)
+	}
+	return nil
+}
+
+func (k *Keeper) stageBackup(ctx context.Context, b Source) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, loadLimit, errTooLong)
+	defer cancel()
+	input := interruptible(ctx, b.Input)
+	defer input.Close()
+	if b.DataBytes > 0 {
+		if err := k.stageFiles(ctx, io.LimitReader(input, b.DataBytes), b); err != nil {
+			return fmt.Errorf("unpack the files: %w", err)
+		}
+	}
+	if err := k.stageDatabase(ctx, bufio.NewReaderSize(input, dumpBufferBytes), b); err != nil {
+		return fmt.Errorf("load the database: %w", err)
+	}
+	if err := k.step(ctx, app.Web, nil, nil, "drop_dump"); err != nil {
+		return err
+	}
+	if err := b.Flush(ctx); err != nil {
+		return err
+	}
+	failpoint.Hit("restore.staged")
+	return b.CheckSize()
+}
+
+func (k *Keeper) stageFiles(ctx context.Context, archive io.Reader, b Source) error {
+	unpack := func(archive io.Reader) error {
+		return k.feedStep(ctx, archive, nil, "stage_data", strconv.FormatInt(b.DataBytes, 10))
+	}
+	if b.KeepTimes == nil {
+		return unpack(archive)
+	}
+	return b.KeepTimes(archive, unpack)
+}
+
+// stageDatabase fills a new cluster, and stops it cleanly.
+func (k *Keeper) stageDatabase(ctx context.Context, dump *bufio.Reader, b Source) error {
+	settings, err := k.settingsToKeep(ctx, b.Notes)
+	if err != nil {
+		return err
+	}
+	server, err := k.stack.Runner.NewServer(Program{k.opts.Programs.RestoringPostgres(), "restore", app.DB})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	err = k.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
+		loader.UsePaths(b.SearchPaths)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	failure, err := server.Stop(ctx)
+	if failure != "" {
+		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", failure)
+	}
+	return err
+}
+
+// fillCluster boots a new cluster, and loads a dump into it.
+func (k *Keeper) fillCluster(ctx context.Context, server Server, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer, prepare func(*pgdump.Loader) error) error {
+	if err := server.Boot(ctx); err != nil {
+		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
+	}
+	conn, err := server.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	loader, err := pgdump.NewLoader(ctx, conn, service.PostgresUser, service.PostgresDatabase, notes)
+	if err != nil {
+		return err
+	}
+	loader.UseSpools(k.spools())
+	for _, setting := range settings {
+		loader.Keep(setting)
+	}
+	if err := prepare(loader); err != nil {
+		return err
+	}
+	switch err = k.loadDump(ctx, loader, dump); {
+	case err != nil && server.Cell().OutOfMemory():
+		return fmt.Errorf("the new cluster passed its memory limit of %d MiB: %w", server.Service().Limits.MemoryBytes>>20, err)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return fmt.Errorf("the new cluster stopped, perhaps at the disk limit (see `tidewell logs`): %w", err)
+	}
+	return err
+}
+
+// loadDump has pg_restore turn an archive into SQL on the way.
+func (k *Keeper) loadDump(ctx context.Context, loader *pgdump.Loader, dump *bufio.Reader) error {
+	step, isArchive := map[pgdump.Format]string{pgdump.Custom: "archive_to_sql", pgdump.Tar: "tar_to_sql"}[pgdump.Detect(dump)]
+	if !isArchive {
+		return loader.Load(ctx, dump)
+	}
+	major := loader.ServerMajor()
+	sql, sqlInput := io.Pipe()
+	both, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { _ = sql.Close() })
+	both.Go(func() error {
+		err := k.feedStep(ctx, dump, sqlInput, step, major)
+		if err == nil {
+			return sqlInput.Close()
+		} else if strings.Contains(err.Error(), "unsupported version") {
+			return fmt.Errorf("%w: a later PostgreSQL than the node's made this archive, so make SQL of it with that version's `pg_restore --file=dump.sql`", err)
+		}
+		return err
+	})
+	both.Go(func() error { return loader.Load(ctx, sql) })
+	return both.Wait()
+}

@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/footprint"
+	"tidewell/internal/host/pgdump"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/store/statefile"
+	"tidewell/internal/wait"
+)
+
+// No rule tells which dumps will load, since a load runs the app's functions. So each backup's dump is
+// loaded as it is made, into a cluster on the node's own disk that is then thrown away.
+
+// TrialsFolder is in Options.Dir.
+const TrialsFolder = "trials"
+
+// A trial leaves as much of the node's disk free as it holds itself, within these bounds. A volume counts
+// as full once less is free than it holds, so a trial also leaves that much, and the lower bound on top.
+const leastLeftBytes, mostLeftBytes = 256 << 20, 8 << 30
+
+// trialMemoryBytes is the memory that a trial gets in place of a disk that cannot spare as much.
+const trialMemoryBytes = 512 << 20
+
+var errNoRoomToTry = errors.New("there is no room to try this backup out")
+
+// ErrWouldNotRestore marks a dump that has failed its trial.
+var ErrWouldNotRestore = errors.New("it would not restore")
+
+// dumpAndTry fails unless the dump loads. With errNoRoomToTry it has still written all of it.
+// It fills in the search paths of about.
+func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump) error {
+	select { // trials share a port, and each may take much memory
+	case k.trialTurn <- struct{}{}:
+		defer func() { <-k.trialTurn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copied, feed := io.Pipe()
+	output := &headedDump{rest: io.MultiWriter(dump, feed)}
+	tried := make(chan error, 1)
+	go func() {
+		input := bufio.NewReaderSize(copied, dumpBufferBytes)
+		tried <- k.tryDump(ctx, input, ofRole(about.RoleSettings), func(loader *pgdump.Loader) error {
+			if _, err := input.Peek(1); err != nil { // the head comes before it
+				return err
+			}
+			var comparisons map[string]string
+			err := json.Unmarshal(output.head, &comparisons)
+			loader.Expect(comparisons, about.SearchPaths)
+			return err
+		})
+		_, _ = io.Copy(io.Discard, copied)
+	}()
+	err := k.runDump(ctx, output)
+	if feed.CloseWithError(err); err != nil {
+		cancel()
+	}
+	switch refusal := <-tried; {
+	case err != nil || refusal == nil:
+		return err
+	case errors.Is(refusal, errNoRoomToTry):
+		return refusal
+	default:
+		return fmt.Errorf("%w: %w", ErrWouldNotRestore, refusal)
+	}
+}
+
+// headedDump keeps the first line that is written to it, and passes the rest on.
+type headedDump struct {
+	head []byte
+	rest io.Writer
+}
+
+func (d *headedDump) Write(p []byte) (int, error) {
+	const maxHeadBytes = 64 << 20
+	taken := 0
+	if !bytes.HasSuffix(d.head, []byte("\n")) {
+		taken = cmp.Or(bytes.IndexByte(p, '\n')+1, len(p))
+		d.head = append(d.head, p[:taken]...)
+	}
+	if len(d.head) > maxHeadBytes {
+		return 0, fmt.Errorf("the list of definitions that use the app's own operators is over %d MiB", maxHeadBytes>>20)
+	} else if taken == len(p) {
+		return taken, nil
+	}
+	passed, err := d.rest.Write(p[taken:])
+	return taken + passed, err
+}
+
+func (k *Keeper) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) error {
+	trials := filepath.Join(k.opts.Dir, TrialsFolder)
+	if os.MkdirAll(trials, 0o700) != nil {
+		return errNoRoomToTry
+	}
+	major, err := k.askStep(ctx, app.DB, "major_version")
+	if err != nil {
+		return err
+	}
+	try := func(ctx context.Context, attach func(*sandbox.Cell) error) error {
+		server, err := k.stack.Runner.NewServer(Program{k.opts.Programs.TrialPostgres(major), "backup", ""})
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+		if err := errors.Join(attach(server.Cell()), server.Furnish(ctx)); err != nil {
+			return err
+		}
+		if err := k.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
+			return err
+		}
+		return k.step(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Service().Port))
+	}
+	largestBytes, memoryBytes := k.largestGrowingVolume(trials), min(cmp.Or(k.opts.TrialMemoryBytes, trialMemoryBytes), k.mostTrialBytes())
+	if !k.hasRoomToTry(trials, memoryBytes, largestBytes+memoryBytes) {
+		return tryInMemory(ctx, memoryBytes, try)
+	}
+	return k.tryOnDisk(ctx, trials, largestBytes, try)
+}
+
+// trial loads a dump into a cell, once attach has given that a folder for it.
+type trial func(ctx context.Context, attach func(*sandbox.Cell) error) error
+
+func tryInMemory(ctx context.Context, sizeBytes int64, try trial) error {
+	var memory *os.File
+	err := try(ctx, func(cell *sandbox.Cell) (err error) {
+		memory, err = cell.AttachMemory(sandbox.DataDir, sizeBytes)
+		return err
+	})
+	if memory == nil {
+		return err
+	}
+	defer memory.Close()
+	var space unix.Statfs_t
+	// A server that has stopped for lack of room cannot say so, and one that can has removed the statement's files.
+	if err != nil && (strings.Contains(err.Error(), "No space left") || unix.Fstatfs(int(memory.Fd()), &space) == nil && (space.Bfree < space.Blocks/8 || space.Ffree == 0)) {
+		return errNoRoomToTry
+	}
+	return err
+}
+
+func (k *Keeper) tryOnDisk(ctx context.Context, trials string, largestBytes int64, try trial) error {
+	dir, err := os.MkdirTemp(trials, "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for wait.For(ctx, footprint.Every) {
+			if taken, err := footprint.Of(dir); err != nil || !k.hasRoomToTry(trials, taken, largestBytes) {
+				break
+			}
+		}
+		stop(errNoRoomToTry)
+	}()
+	err = try(ctx, func(cell *sandbox.Cell) error {
+		return errors.Join(os.Chown(dir, k.opts.UID, k.opts.UID), cell.Attach(dir, sandbox.DataDir, true))
+	})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil && !k.hasRoomToTry(trials, 0, largestBytes) {
+		return errNoRoomToTry
+	}
+	return err
+}
+
+// largestGrowingVolume leaves out those that the disk has made full already: a trial takes nothing from them.
+func (k *Keeper) largestGrowingVolume(dir string) (largestBytes int64) {
+	free, err := statefile.FreeBytes(dir)
+	if err != nil || k.opts.VolumeSizes == nil {
+		return 0
+	}
+	for _, bytes := range k.opts.VolumeSizes() {
+		if min(bytes, mostLeftBytes) < free {
+			largestBytes = max(largestBytes, bytes)
+		}
+	}
+	return largestBytes
+}
+
+func (k *Keeper) mostTrialBytes() int64 {
+	return RestoreRoom * cmp.Or(k.stack.Runner.Release().Limits.DiskBytes, app.DefaultDiskBytes)
+}
+
+func (k *Keeper) hasRoomToTry(dir string, heldBytes, volumeBytes int64) bool {
+	free, err := statefile.FreeBytes(dir)
+	return heldBytes <= k.mostTrialBytes() && err == nil &&
+		free >= max(min(heldBytes, mostLeftBytes), min(volumeBytes, mostLeftBytes)+leastLeftBytes)
+}

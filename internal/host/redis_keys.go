@@ -1,0 +1,83 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"sync/atomic"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/host/sandbox"
+	"tidewell/internal/host/service"
+)
+
+// A cache that restarts hands its keys to its next boot in the file of its farewell, which is in memory. So a restart needs no disk.
+
+// keysState is what only a process of the cache has.
+type keysState struct {
+	farewell farewell    // made by a clean stop, if there is a DataFile
+	restarts atomic.Bool // see restart
+	lostData bool        // its stop left nothing to boot from; set before gone is closed
+}
+
+// restart is stop for a cache that is to boot again at once.
+func (p *process) restart(note string) {
+	p.restarts.Store(true)
+	p.stop(note)
+}
+
+func fromStart(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
+
+// storeKeys makes an image of the file that a cache has left.
+func (c *redisPart) storeKeys(ctx context.Context, keys *os.File, note string) (SealedPart, error) {
+	ref, err := image.WriteStream(ctx, c.imageDir(), fromStart(keys), c.imageOptions())
+	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(keys), Note: note}, err
+}
+
+// storeHeldKeys is for a sleep that has come in the middle of a restart. The instance is frozen.
+func (c *redisPart) storeHeldKeys(ctx context.Context) error {
+	c.in.mu.Lock()
+	keys, note := c.heldKeys, c.sealed.Note
+	c.in.mu.Unlock()
+	if keys == nil {
+		return nil
+	}
+	sealed, err := c.storeKeys(ctx, keys, note)
+	if err != nil {
+		return fmt.Errorf("save the keys of %s: %w", app.Cache, err)
+	}
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	c.rest(sealed)
+	c.heldKeys = nil
+	return keys.Close()
+}
+
+// hasKeys reports whether the part boots from what its clean stop has left.
+func (s *start) hasKeys() bool { return s.sealed.DataOnly || s.heldKeys != nil }
+
+// placeKeys puts the file of a clean stop where the program will find it.
+func (s *start) placeKeys(ctx context.Context, proc *process) error {
+	scratch, err := proc.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	file, err := scratch.Create(proc.SeedFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.copyKeys(ctx, file), file.Chown(proc.in.uid, proc.in.uid), file.Close())
+}
+
+func (s *start) copyKeys(ctx context.Context, to io.Writer) error {
+	if s.heldKeys == nil {
+		return image.ReadStream(ctx, s.part.imageDir(), s.sealed.Image, to, s.part.imageOptions())
+	}
+	_, err := io.Copy(to, fromStart(s.heldKeys))
+	return err
+}
