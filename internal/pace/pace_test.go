@@ -266,3 +266,27 @@ func TestOneStallOfAFastDiskIsNotItsPrice(t *testing.T) {
 		require.Less(t, d.scheduler.Prices().Fault, queueTarget)
 	})
 }
+
+func TestAChainOfFaultsWaitsBehindOneReadOfAnotherStacksStream(t *testing.T) {
+	const speed, oneRead = 4000 * megabyte, time.Second / 8000
+	beside := func(faulting string) (slowest time.Duration, share float64) {
+		synctest.Test(t, func(t *testing.T) {
+			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: speed}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			total := d.load(ctx, WorkingSet, "streaming")
+			time.Sleep(200 * time.Millisecond) // until the disk's speed is known
+			d.do(ctx, Fault, faulting, 4096)
+			for began := time.Now(); d.do(ctx, Fault, faulting, 4096); began = time.Now() {
+				slowest = max(slowest, time.Since(began))
+			}
+			share = float64(total()) / speed
+		})
+		return slowest, share
+	}
+	slowest, share := beside("another")
+	require.Less(t, slowest, 2*oneRead)
+	require.Greater(t, share, 0.5, "the stream does not starve")
+	slowest, _ = beside("streaming")
+	require.Greater(t, slowest, 2*oneRead, "its own faults do not hold a stream back, which is what ends them")
+}

@@ -1,0 +1,47 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/pace"
+)
+
+// quickDisk makes a stream of a whole heap look as cheap as some hundred faults.
+var quickDisk = pace.Prices{Fault: 300 * time.Microsecond, Request: 150 * time.Microsecond, MB: 200 * time.Microsecond}
+
+// onRecords has one burst fault on scattered pages that do not pack. It returns how many of the faults
+// got a window, and the one at which a stream was advised, or zero.
+func onRecords(faults, over, lacking, waiting int) (windows, streamedAt int) {
+	f := Forecast{Layers: sparseSkeleton{}}
+	for i, n := range scattered(faults, over/32) {
+		position := n*32 + 8
+		advice := f.Fault(0, uint64(position), position, lacking, PricesAt(quickDisk, waiting, true))
+		if advice.Rest == Now {
+			return windows, i + 1
+		} else if advice.Window.Size() > 0 {
+			windows++
+		}
+	}
+	return windows, 0
+}
+
+func TestAPageLoadsRecordsInALargeHeapBringNothingElse(t *testing.T) {
+	const pageLoad, heap = 1200, 2 * largePages
+	windows, streamedAt := onRecords(pageLoad, heap, heap, 6)
+	require.Zero(t, windows)
+	require.Zero(t, streamedAt)
+
+	_, streamedAt = onRecords(pageLoad, largePages, largePages, 6)
+	require.Positive(t, streamedAt, "a small heap is still streamed")
+	_, streamedAt = onRecords(pageLoad, heap, heap, 10*pageLoadRequests)
+	require.Positive(t, streamedAt, "and so is a large one for a crowd")
+}
+
+func TestRecordsBeyondAPageLoadCountFromTheFirst(t *testing.T) {
+	const heap = 2 * largePages
+	_, streamedAt := onRecords(2*ownFaults, heap, heap, 1)
+	require.Equal(t, ownFaults, streamedAt)
+}
