@@ -46,6 +46,9 @@ func zipf(dice *rand.Rand, n int) int {
 	return n - 1
 }
 
+// zipfShare is the rate of the stack of that rank, as a multiple of the mean of count stacks.
+func zipfShare(rank, count int) float64 { return float64(count) / harmonic(count) / float64(rank+1) }
+
 func harmonic(n int) (sum float64) {
 	for k := range n {
 		sum += 1 / float64(k+1)

@@ -19,7 +19,7 @@ func (r *run) gauge(stacks ...*stack) gauges {
 func (r *run) recordStorm(series string, stacks []*stack, before gauges) {
 	nodes, after := r.cost().Minus(before.ours), r.gauge(stacks...)
 	used, all := after.ours.Minus(before.ours), after.machine.Minus(before.machine)
-	if r.recordCost(series+report.Traffic, used, len(stacks)); len(r.local) < len(r.nodes) {
+	if r.recordCost(series+report.Traffic, used, len(stacks)); !r.seesCosts() {
 		return
 	}
 	foreignMB := megabytes(max(all.DiskBytes-used.ReadBytes-used.WrittenBytes, 0))

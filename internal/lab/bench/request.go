@@ -53,6 +53,7 @@ type response struct {
 	body     []byte
 	finished time.Time
 	dialled  time.Duration // until the client had its connection
+	entry    string
 }
 
 func send(ctx context.Context, transport http.RoundTripper, addr, host string, what realapp.Request) (response, error) {
@@ -66,11 +67,11 @@ func send(ctx context.Context, transport http.RoundTripper, addr, host string, w
 	maps.Copy(req.Header, what.Header)
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
-		return response{finished: time.Now()}, err
+		return response{finished: time.Now(), dialled: dialled, entry: addr}, err
 	}
 	defer resp.Body.Close()
 	content, err := io.ReadAll(resp.Body)
-	return response{resp, content, time.Now(), dialled}, err
+	return response{resp, content, time.Now(), dialled, addr}, err
 }
 
 // sendUntilAdmitted sends a request once, unless it is refused and a cold start is planned.
@@ -82,6 +83,9 @@ func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, v visit, how requ
 	transport := keptConnections
 	if how.wakes || how.isNew {
 		transport = newConnections
+	}
+	if r.shareSetting != nil {
+		transport = r.shareSetting.transport(transport, s.host)
 	}
 	for {
 		resp, err := send(ctx, transport, r.entryFor(s, v.entry, how.avoid), s.host, v.Request)
@@ -154,8 +158,11 @@ func (r *run) visitOnce(ctx context.Context, s *stack, v visit, how request) rep
 	defer cancel()
 	resp, err := r.sendUntilAdmitted(ctx, s, v, how)
 	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name + ", " + v.Route}
+	if sample.IsSlow() {
+		sample.Traces = []string{resp.trace(sample.WaitMS)}
+	}
 	miss := func(kind report.Miss, detail any) report.Sample {
-		sample.Miss, sample.Detail = kind, fmt.Sprint(detail)
+		sample.Miss, sample.Detail, sample.Traces = kind, fmt.Sprint(detail), []string{resp.trace(sample.WaitMS)}
 		return sample
 	}
 	if err == nil {
@@ -227,8 +234,10 @@ func (r *run) visitAll(ctx context.Context, s *stack, how request, visits []visi
 	}
 	sending.Wait()
 	var all report.Sample
+	var traces []string
 	woke := false
 	for _, one := range samples {
+		traces = append(traces, one.Traces...)
 		woke = woke || one.Miss != report.NotAWake // one that came late may have found the stack awake
 		if one.WaitMS > all.WaitMS {
 			miss, detail := all.Miss, all.Detail
@@ -241,6 +250,9 @@ func (r *run) visitAll(ctx context.Context, s *stack, how request, visits []visi
 	}
 	if !woke {
 		all.Miss, all.Detail = report.NotAWake, samples[0].Detail
+	}
+	if all.Traces = nil; all.IsSlow() {
+		all.Traces = traces
 	}
 	return all
 }

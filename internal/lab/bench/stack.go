@@ -47,6 +47,7 @@ type stack struct {
 	boot     string     // of the app that answered last
 	bootMS   float64
 	unsure   bool // its cache may be empty: it has cold-started, or comes from an earlier run
+	renewed  bool // since its last answer
 	lastUsed time.Time
 	seeded   time.Time
 	acked    []int64 // nonces that no audit has seen yet
@@ -227,9 +228,12 @@ func (r *run) cost(stacks ...*stack) machine.Usage {
 	return machine.Measure(pids...)
 }
 
-// recordCost notes the cost of each of some wakes, if every node can be seen from here.
+// seesCosts reports whether this machine has every node, or as large a share of them as of the wakes.
+func (r *run) seesCosts() bool { return len(r.local) == len(r.nodes) || len(r.Machines) > 0 }
+
+// recordCost notes the cost of each of some wakes, if that can be seen from here.
 func (r *run) recordCost(series string, used machine.Usage, wakes int) {
-	if series != "" && len(r.local) == len(r.nodes) {
+	if series != "" && r.seesCosts() {
 		r.report.AddFigure(series+report.CPU, "ms", milliseconds(used.CPU)/float64(wakes))
 		r.report.AddFigure(series+report.Read, "MB", megabytes(used.ReadBytes)/float64(wakes))
 	}

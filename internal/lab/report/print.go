@@ -76,8 +76,12 @@ func (r *Report) Print(w io.Writer) {
 		series.printRows(table)
 	}
 	_ = table.Flush()
+	r.printWorst(w)
 	for _, series := range r.Series {
-		if series.Name == r.Headline {
+		if series.Name == r.Headline && series.Name == FleetShare {
+			series.PrintPaths(w)
+			r.printPromise(w, series.Samples)
+		} else if series.Name == r.Headline {
 			series.PrintPaths(w)
 			s := summarize(series.Samples)
 			fmt.Fprintf(w, "\n%s: %d wakes, misses %s, p50 %s ms, p99 %s ms", series.Name, len(s.waitsMS), s.missed(), s.at(50), s.at(99))

@@ -48,6 +48,9 @@ type Sample struct {
 	// AllFaults and SlowFaults, which took over 2 ms, are 0 for releases that do not count them.
 	AllFaults  int `json:"all_faults,omitempty"`
 	SlowFaults int `json:"slow_faults,omitempty"`
+	// A slow sample has the trace of each of its slow requests, and what the client's machine did meanwhile.
+	Traces  []string `json:"traces,omitempty"`
+	Machine string   `json:"machine,omitempty"`
 }
 
 // countedMS is the wait, which is endless for a miss.
@@ -80,6 +83,8 @@ type Report struct {
 	Score    string        `json:"score,omitempty"` // the name of a figure that matters more, or the start of several
 	Series   []*Series     `json:"series"`
 	Figures  []*Figure     `json:"figures"`
+	Logs     []LogLine     `json:"logs,omitempty"` // the nodes', around slow samples
+	Terms    Terms         `json:"terms,omitzero"`
 
 	mu sync.Mutex
 }
@@ -113,6 +118,13 @@ func (r *Report) AddNote(note string) {
 	if !slices.Contains(r.Notes, note) {
 		r.Notes = append(r.Notes, note)
 	}
+}
+
+func (r *Report) samples(series string) []Sample {
+	if i := slices.IndexFunc(r.Series, func(s *Series) bool { return s.Name == series }); i >= 0 {
+		return r.Series[i].Samples
+	}
+	return nil
 }
 
 // Count returns how many samples missed in the given way.
@@ -161,6 +173,8 @@ func (r *Report) Add(other *Report) {
 	other.mu.Lock()
 	defer other.mu.Unlock()
 	r.Machine, r.Headline, r.Score = other.Machine, other.Headline, other.Score
+	r.Logs = append(r.Logs, other.Logs...)
+	r.Terms.add(other.Terms)
 	for _, note := range other.Notes {
 		r.AddNote(note)
 	}

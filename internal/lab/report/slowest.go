@@ -11,6 +11,7 @@ import (
 
 const (
 	slowestShown = 5
+	clock        = "15:04:05.000"
 	// A phase that took less than this share of a wait does not explain it.
 	tellingShare = 0.05
 )
@@ -28,7 +29,7 @@ func (s *Series) printSlowest(w io.Writer) {
 	slices.SortFunc(samples, slowestFirst)
 	fmt.Fprintf(w, "%s, the slowest, in ms:\n", s.Name)
 	for _, sample := range samples[:min(len(samples), slowestShown)] {
-		fmt.Fprintf(w, "%6s  %s %s%s\n", number(sample.WaitMS), sample.At.Format("15:04:05.000"), sample.What, sample.explain())
+		fmt.Fprintf(w, "%6s  %s %s%s\n", number(sample.WaitMS), sample.At.Format(clock), sample.What, sample.explain())
 	}
 	fmt.Fprintln(w)
 }

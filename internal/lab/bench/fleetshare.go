@@ -1,0 +1,316 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/lab/machine"
+	"tidewell/internal/lab/report"
+	"tidewell/internal/user/client"
+)
+
+const (
+	shareHotPercent = 10 // of the nodes, rounded up
+	hotWindowShare  = 3  // a hot node's wakes come in a third of the window
+	// newStackIdle gives a new stack its 75 s before the first sleep, where the timer is shorter than that.
+	newStackIdle = 15 * time.Second
+)
+
+// FleetShare is the flags of the scenario fleet-share. Its --stacks are each node's sleepers.
+type FleetShare struct {
+	Rounds      int           `group:"Fleet share" default:"8" help:"How often all sleepers wake. The first round follows the deploy, and the middle one a renewal."`
+	Awake       int           `group:"Fleet share" default:"7" help:"Each node's stacks that get --rate all the time. They have half the heap, and light data."`
+	Registered  int           `group:"Fleet share" default:"120" help:"Each node's apps that never start."`
+	RenewWithin time.Duration `group:"Fleet share" default:"3m" help:"The nodes' flag."`
+	Machines    []string      `group:"Fleet share" placeholder:"HOST" help:"Run one node on each of these, by giving each the same command and token. The first three are the seeds."`
+	Host        string        `group:"Fleet share" help:"Which of them this is."`
+	Port        int           `group:"Fleet share" default:"4000" help:"The first of five ports that each of them uses."`
+}
+
+func (c *Config) isFleetShare() bool { return slices.Contains(c.Scenarios, report.FleetShare) }
+
+func (c *Config) validateFleetShare() error {
+	switch several := len(c.Machines) > 0 || c.Host != ""; {
+	case !c.isFleetShare() && several:
+		return errors.New("--machines and --host are for fleet-share")
+	case !c.isFleetShare():
+		return nil
+	case c.API != "" || c.Keep || !c.OwnTimer:
+		return errors.New("fleet-share makes a new cluster, whose stacks sleep by themselves: leave out --api, --keep and --no-own-timer")
+	case c.Rounds < 1 || c.Awake < 0 || c.Registered < 0 || c.RenewWithin < time.Second:
+		return errors.New("use 1 or more for --rounds, 0 or more for --awake and --registered, and 1s or more for --renew-within")
+	case !several:
+		return nil
+	case !slices.Contains(c.Machines, c.Host):
+		return fmt.Errorf("--host %q: it is not among --machines", c.Host)
+	case len(c.Machines) < seedCount || len(slices.Compact(slices.Sorted(slices.Values(c.Machines)))) < len(c.Machines):
+		return errors.New("--machines: name three or more, each once")
+	case len(c.Token) < leastTokenBytes:
+		return fmt.Errorf("--machines need one secret of %d characters or more: set --token or TIDEWELL_TOKEN", leastTokenBytes)
+	case c.TimeLimit > 0:
+		return errors.New("--machines would not agree on --time-limit: use fewer --rounds")
+	}
+	return nil
+}
+
+// shortenedBy lists the flags that depart from the scenario's shape.
+func (c *Config) shortenedBy() (flags []string) {
+	for flag, values := range map[string][2]any{
+		"heap-mb": {c.HeapMB, 1024}, "db-mb": {c.DBMB, 200}, "cache-mb": {c.CacheMB, 100}, "lighter": {c.Lighter, 16},
+		"stacks": {c.Stacks, 5}, "awake": {c.Awake, 7}, "registered": {c.Registered, 120}, "rounds": {c.Rounds, 8}, "rate": {c.Rate, 4.0},
+		"idle": {c.Idle, 5 * time.Minute}, "window": {c.Window, time.Minute}, "follow": {c.Follow, 10 * time.Second},
+		"runtimes": {strings.Join(c.Runtimes, ","), "node,python,go"}, "node-flag": {strings.Join(c.NodeFlags, ","), ""},
+	} {
+		if values[0] != values[1] {
+			flags = append(flags, fmt.Sprintf("--%s=%v", flag, values[0]))
+		}
+	}
+	slices.Sort(flags)
+	return flags
+}
+
+// shareRun is fleet-share for the nodes of this machine.
+type shareRun struct {
+	*run
+	homes    []int    // those nodes' places in nodes
+	sleepers []*stack // Stacks of them for each of homes, in that order
+	awake    []*stack
+	traffic  steadyTraffic
+}
+
+func (r *run) fleetShare(ctx context.Context) (err error) {
+	f := &shareRun{run: r, homes: indexes(len(r.nodes))}
+	r.headline(report.FleetShare)
+	if len(r.Machines) > 0 {
+		f.homes = []int{slices.IndexFunc(r.nodes, func(n client.Node) bool { return n.Name == r.Host })}
+		r.Seed += uint64(f.homes[0]) << 32
+		r.dice.reseed(^r.Seed)
+		r.say("seed %d, which is --seed and this machine's place", r.Seed)
+	}
+	began, err := r.shareSetting.meet(ctx)
+	if err != nil {
+		return err
+	}
+	f.noteTerms(began)
+	if err := f.populate(ctx); err != nil {
+		return err
+	}
+	stop := f.startTraffic(ctx)
+	for round, timeIsUp := 0, r.timeIsUp(); round < r.Rounds && err == nil && !timeIsUp(); round++ {
+		err = f.playRound(ctx, round)
+	}
+	if stop(); err == nil {
+		err = r.audit(ctx, r.stacks)
+	}
+	if err != nil {
+		return err
+	}
+	end, err := r.shareSetting.meet(ctx) // the others need this node until their audits end
+	return errors.Join(err, sleepUntil(ctx, end))
+}
+
+func (f *shareRun) noteTerms(began time.Time) {
+	terms, facts := &f.report.Terms, f.report.Machine
+	terms.Planned = map[string]int{began.UTC().Format(time.RFC3339Nano): f.Rounds * f.Stacks * len(f.nodes)}
+	if terms.Shortened = f.shortenedBy(); !f.onSeparateMachines() {
+		terms.Unfit = append(terms.Unfit, "on one machine")
+	}
+	f.report.AddNote(fmt.Sprintf("each node has %d sleepers, %d awake stacks at %v requests/s and %d registered apps, all in its costs; HTTPS with a wildcard certificate",
+		f.Stacks, f.Awake, f.Rate, f.Registered))
+	if len(f.Machines) > 0 {
+		f.report.AddFigure("each machine: disk read", "MB/s", facts.ReadMBs)
+		f.report.AddFigure("each machine: 4 KiB read", "µs", float64(facts.PageRead.Microseconds()))
+		f.report.AddFigure("each machine: sync", "µs", float64(facts.PageSync.Microseconds()))
+	}
+}
+
+func (f *shareRun) specs() (sleepers, awake []spec) {
+	for _, home := range f.homes {
+		for i := range f.Stacks {
+			sleepers = append(sleepers, f.sized(home*f.Stacks+i, f.nodes[home].Name))
+		}
+		for i := range f.Awake {
+			s := f.lighten(f.fullSize(home*f.Awake + i))
+			s.home, s.timer, s.size.HeapMB = f.nodes[home].Name, 0, max(f.HeapMB/2, 1)
+			awake = append(awake, s)
+		}
+	}
+	return sleepers, awake
+}
+
+// populate makes the sleepers first, so that their timers run while it makes the rest.
+func (f *shareRun) populate(ctx context.Context) (err error) {
+	sleepers, awake := f.specs()
+	f.report.AddNote(describeStacks("a machine's sleepers", sleepers))
+	f.report.AddNote(describeStacks("awake beside them", awake))
+	if f.sleepers, err = f.provide(ctx, sleepers); err != nil {
+		return err
+	}
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.Go(func() error {
+		return each(ctx, f.sleepers, len(f.sleepers), func(ctx context.Context, s *stack) error { return f.idle(ctx, s, min(f.Idle, newStackIdle)) })
+	})
+	steps.Go(func() error {
+		f.prefix, f.awake = awakePrefix, make([]*stack, len(awake))
+		if err := f.makeMissing(ctx, awake, f.awake, indexes(len(awake))); err != nil {
+			return err
+		}
+		return f.register(ctx, f.code[programOf(sleepers[0].runtime)])
+	})
+	return steps.Wait()
+}
+
+func (f *shareRun) register(ctx context.Context, code *client.Code) error {
+	return each(ctx, indexes(len(f.homes)*f.Registered), f.deploysAtOnce(), func(ctx context.Context, i int) error {
+		home := f.homes[i%len(f.homes)]
+		name, change := fmt.Sprintf("app-%d-%d", home, i), client.Change{Code: code, NoStart: true, Home: f.nodes[home].Name}
+		if err := insist(ctx, func() error { _, err := f.api.Deploy(ctx, name, change, nil); return err }); err != nil {
+			return fmt.Errorf("register %s: %w", name, err)
+		}
+		f.progress("registered app %d of %d", i+1, len(f.homes)*f.Registered)
+		return nil
+	})
+}
+
+// shareArrival is one sleeper's part in a round.
+type shareArrival struct {
+	arrival
+	hot bool
+}
+
+// planRound needs no word from other machines: nodes take turns to be hot, and to round their share of page loads up.
+func (f *shareRun) planRound(round int) (plan []shareArrival) {
+	count, hotCount := len(f.nodes), (len(f.nodes)*shareHotPercent+99)/100
+	for at, home := range f.homes {
+		window, hot := f.Window, (home+round*hotCount)%count < hotCount
+		if hot {
+			window /= hotWindowShare
+		}
+		turn := round*(count|1) + home
+		pageLoads := (turn+1)*f.Stacks*pageLoadPercent/100 - turn*f.Stacks*pageLoadPercent/100
+		order, ranks := f.dice.Perm(f.Stacks), f.dice.Perm(f.Stacks)
+		for i, s := range f.sleepers[at*f.Stacks:][:f.Stacks] {
+			a := arrival{stack: s, due: time.Duration(f.dice.Int64N(int64(window))), requests: 1, followShare: zipfShare(ranks[i], f.Stacks), seed: f.dice.Uint64()}
+			if order[i] < pageLoads {
+				a.requests = pageLoadRequests
+			}
+			plan = append(plan, shareArrival{a, hot})
+		}
+	}
+	return plan
+}
+
+func (f *shareRun) playRound(ctx context.Context, round int) error {
+	var tags []string
+	unready, err := f.awaitSleepers(ctx)
+	if round == 0 {
+		tags = []string{report.AfterDeploy}
+	} else if round == f.Rounds/2 && err == nil {
+		if tags, err = []string{report.AfterRenewal}, f.renew(ctx); err == nil {
+			unready, err = f.awaitSleepers(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	f.evictHeld(ctx, unready)
+	start, err := f.shareSetting.meet(ctx)
+	if err != nil {
+		return err
+	}
+	plan, before := f.planRound(round), f.gauge()
+	f.say("round %d of %d: %d wakes begin", round+1, f.Rounds, len(plan))
+	f.traffic.timed.Store(&report.Span{From: start, To: start.Add(f.Window)})
+	err = each(ctx, plan, len(plan), func(ctx context.Context, a shareArrival) error {
+		return f.wakeSleeper(ctx, a, start.Add(a.due), unready[a.id], tags)
+	})
+	if err != nil {
+		return err
+	}
+	if len(f.Machines) > 0 { // their slow wakes pass through this node too
+		f.logged = append(f.logged, report.Span{From: start, To: start.Add(f.Window + f.Follow)})
+	}
+	f.recordStorm(report.FleetShare, f.sleepers, before)
+	if err := sleepUntil(ctx, start.Add(f.Window)); err != nil {
+		return err
+	}
+	return f.countHandedOn(ctx, f.sleepers, report.FleetShare)
+}
+
+// awaitSleepers returns once the sleepers of all machines are asleep at their first homes, or says why one of this machine's is not.
+func (f *shareRun) awaitSleepers(ctx context.Context) (unready map[app.ID]error, _ error) {
+	failures, unready := make([]error, len(f.sleepers)), map[app.ID]error{}
+	_ = forAll(indexes(len(f.sleepers)), len(f.sleepers), func(i int) error {
+		failures[i] = f.awaitSleeper(ctx, f.sleepers[i], f.nodes[f.homes[i/f.Stacks]].Name)
+		return nil
+	})
+	for i, s := range f.sleepers {
+		unready[s.id] = failures[i]
+	}
+	f.say("%d sleepers have had their time", len(f.sleepers))
+	_, err := f.shareSetting.meet(ctx)
+	return unready, err
+}
+
+func (f *shareRun) awaitSleeper(ctx context.Context, s *stack, home string) error {
+	if err := f.refill(ctx, s); err != nil {
+		return err
+	}
+	if err := sleepUntil(ctx, time.Now().Add(s.timer-s.unusedFor())); err != nil {
+		return err
+	}
+	if err := errors.Join(f.awaitOwnSleep(ctx, s), f.locate(ctx, s)); err != nil {
+		return err
+	}
+	if s.home != home {
+		if err := insist(ctx, func() error { return f.api.Move(ctx, s.name, home) }); err != nil {
+			return fmt.Errorf("move %s back to %s: %w", s.name, home, err)
+		}
+		s.home = home
+	}
+	return f.settle(ctx, s)
+}
+
+// evictHeld checks every sleeper that has a replica here, whichever machine wakes it.
+func (f *shareRun) evictHeld(ctx context.Context, unready map[app.ID]error) {
+	held := slices.DeleteFunc(f.local.Stacks(), func(id app.ID) bool { return !strings.HasPrefix(id.Name(), namePrefix) || unready[id] != nil })
+	failures := make([]error, len(held))
+	_ = forAll(indexes(len(held)), len(held), func(i int) error {
+		failures[i] = f.evict(ctx, &stack{id: held[i], name: held[i].Name()})
+		return nil
+	})
+	for i, id := range held {
+		if _, own := unready[id]; own {
+			unready[id] = failures[i]
+		} else if failures[i] != nil {
+			f.report.AddNote(fmt.Sprintf("the replica on %s was not cold: %v", f.Host, failures[i]))
+		}
+	}
+}
+
+// wakeSleeper counts a stack that was not cold as a miss, since its wake proves nothing.
+func (f *shareRun) wakeSleeper(ctx context.Context, a shareArrival, due time.Time, unready error, tags []string) error {
+	visits, how := a.firstVisits(), request{due: due}
+	if sleepUntil(ctx, due.Add(-time.Second)) == nil && unready == nil {
+		_, unready = machine.Evict(f.local.Paths(a.id)) // in case a node has touched it since the round began
+	}
+	if err := sleepUntil(ctx, due); err != nil {
+		return err
+	}
+	sample := f.wake(ctx, a.stack, how, visits...)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if a.expectRenewal(false); unready != nil && sample.Miss == "" {
+		sample.Miss, sample.Detail = report.NotAWake, unready.Error()
+	}
+	sample.Tags = append(sample.Tags, tags...)
+	return f.recordAndFollow(ctx, a.arrival, how, report.FleetShare, sample, a.hot)
+}

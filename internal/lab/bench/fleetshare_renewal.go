@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell/internal/user/dev"
+)
+
+const (
+	libcPattern  = "/usr/lib/*-linux-gnu/libc.so.6"
+	overlayMark  = "/usr/.tidelab"
+	renewTimeout = 15 * time.Minute // beyond --renew-within
+)
+
+// withOwnUsr lets a node see /usr through an overlay of its own, in which its packages can be updated.
+func withOwnUsr(n *dev.Node) {
+	script := `mkdir -p -m 755 "$0/upper" "$0/work" && mount -t overlay overlay -o "lowerdir=/usr,upperdir=$0/upper,workdir=$0/work" /usr &&
+		touch ` + overlayMark + ` && exec "$@"`
+	n.Argv = append([]string{"unshare", "--mount", "sh", "-c", script, n.Dir + "-usr"}, n.Argv...)
+}
+
+// updateLibc replaces a node's C library as a package manager does, by a longer one that works as well.
+func updateLibc(n *dev.Node) error {
+	root := fmt.Sprintf("/proc/%d/root", n.PID)
+	if _, err := os.Stat(root + overlayMark); err != nil {
+		return fmt.Errorf("%s has no /usr of its own: %w", n.Name, err)
+	}
+	paths, err := filepath.Glob(root + libcPattern)
+	if len(paths) == 0 {
+		return errors.Join(err, fmt.Errorf("%s has no %s", n.Name, libcPattern))
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = os.WriteFile(path+".new", append(content, "updated"...), 0o755)
+		}
+		if err == nil {
+			err = os.Rename(path+".new", path)
+		}
+		if err != nil {
+			return fmt.Errorf("update %s of %s: %w", strings.TrimPrefix(path, root), n.Name, err)
+		}
+	}
+	return nil
+}
+
+// expectRenewal says whether the app's next answer may come from a new boot, which no visitor has waited for.
+func (s *stack) expectRenewal(expected bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.renewed = expected
+}
+
+// renew updates the nodes' packages, and waits until they have renewed every stack by themselves.
+func (f *shareRun) renew(ctx context.Context) error {
+	stacks := slices.Concat(f.sleepers, f.awake)
+	f.traffic.renewing.Store(true)
+	defer f.traffic.renewing.Store(false)
+	at, err := f.shareSetting.meet(ctx)
+	if err := errors.Join(err, sleepUntil(ctx, at)); err != nil {
+		return err
+	}
+	for _, n := range f.own.Nodes {
+		if err := updateLibc(n); err != nil {
+			return err
+		}
+	}
+	f.say("libc is updated: waiting for the renewal of %d stacks", len(stacks))
+	if err := forAll(stacks, len(stacks), func(s *stack) error { return f.awaitRenewal(ctx, s) }); err != nil {
+		f.say("%v", err)
+		f.report.Terms.Unfit = append(f.report.Terms.Unfit, "a stack was not renewed")
+	}
+	f.report.AddFigure("the renewal of a machine's stacks", "s", time.Since(at).Seconds())
+	for _, s := range f.sleepers {
+		s.expectRenewal(true)
+	}
+	return each(ctx, f.awake, setupParallel, f.seed) // which learns of their boots
+}
+
+// awaitRenewal looks often enough: a node lets a tenth of --renew-within pass before it renews any stack.
+func (f *shareRun) awaitRenewal(ctx context.Context, s *stack) error {
+	ctx, cancel := context.WithTimeout(ctx, f.RenewWithin+renewTimeout)
+	defer cancel()
+	for wasOutdated := false; sleepUntil(ctx, time.Now().Add(min(f.RenewWithin/100, time.Second))) == nil; {
+		if status, err := f.api.Status(ctx, s.name); err == nil && !status.HomeSilent {
+			if wasOutdated && !status.Outdated {
+				return nil
+			}
+			wasOutdated = status.Outdated
+		}
+	}
+	return fmt.Errorf("%s was not renewed: %w", s.name, ctx.Err())
+}

@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/lab/report"
+	"tidewell/internal/wait"
+)
+
+const (
+	awakePrefix = "busy-"
+
+	awakeSeries    = report.FleetShare + ": awake stacks"
+	betweenSeries  = "awake stacks between rounds, the slow only"
+	renewingSeries = "awake stacks in the renewal, the slow only"
+)
+
+// steadyTraffic goes to the awake stacks from the first round's idling to the end. Every answer is checked, and those of a round are all kept.
+type steadyTraffic struct {
+	timed    atomic.Pointer[report.Span] // the latest round
+	renewing atomic.Bool
+	sent     atomic.Int64
+}
+
+// startTraffic returns a function that ends it, and waits for the last answers.
+func (f *shareRun) startTraffic(ctx context.Context) (stop func()) {
+	var sending sync.WaitGroup
+	going, cancel := context.WithCancel(ctx)
+	f.traffic.timed.Store(&report.Span{})
+	for i, s := range f.awake {
+		s.dice.reseed(f.dice.Uint64())
+		sending.Go(func() {
+			for due := time.Now(); ; {
+				if due = due.Add(s.gap(f.Rate * zipfShare(i%f.Awake, f.Awake))); !wait.For(going, time.Until(due)) {
+					return
+				}
+				v, how := someVisits(s, 1)[0], request{due: due, mayBoot: f.traffic.renewing.Load()}
+				sending.Go(func() { f.visitAwake(ctx, s, v, how) })
+			}
+		})
+	}
+	return func() {
+		cancel()
+		sending.Wait()
+		f.report.AddFigure("requests to a machine's awake stacks", "requests", float64(f.traffic.sent.Load()))
+	}
+}
+
+func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, how request) {
+	sample := f.visit(ctx, s, v, how)
+	if f.traffic.sent.Add(1); !sample.IsSlow() {
+		sample = report.Sample{WaitMS: sample.WaitMS} // there are many
+	}
+	switch sample.PhasesMS = nil; {
+	case ctx.Err() != nil:
+	case f.traffic.timed.Load().Has(how.due):
+		f.record(awakeSeries, s, sample)
+	case sample.IsSlow() && how.mayBoot:
+		f.record(renewingSeries, s, sample)
+	case sample.IsSlow():
+		f.record(betweenSeries, s, sample)
+	}
+}
