@@ -11,4 +11,4 @@ An app that always writes fares worse: with 15 busy loops and other tests on thr
 
 **Attempts.** The threads now wait for their processors side by side. A longer freeze would break the promised 2 s. Only [an eviction](starved-hand-over-refuses.md), which holds requests in any case, takes longer.
 
-**Tests.** `TestAProgramThatIsStarvedOfProcessorTimeCanBeFrozen`, under the tag `long`, is expected to fail. `test/chaos` expects a miss of `sleeps` only while its machine is starved.
+**Tests.** `TestAProgramThatIsStarvedOfProcessorTimeCanBeFrozen`, under the tag `long`, is expected to fail. `test/chaos` expects a miss of `sleeps` only by as long as its run was starved.

@@ -103,4 +103,4 @@ Most tests of the proxy use real sockets and its real deadline, so a stall of a 
 About half of the volume's slowest test is the race detector's checks of reads, chiefly in walks of nearly empty pages. We left that code alone.
 `make test-quick` took 124 s in one run on 32 otherwise idle cores, with its packages compiled. `lab/sim` took 106 s of it, `cluster` 84 and `host` 66.
 
-At a load of about 100, `TestNothingFailsBetweenOrDuringOrderlyRestarts` failed once: a restart broke off a `fill` that had run for 11.3 s. The test is unchanged.
+At a load of about 100, `TestNothingFailsBetweenOrDuringOrderlyRestarts` failed once: a restart broke off a `fill` that had run for 11.3 s. [The check was wrong](../../design/excusing-starvation.md#the-fill-that-a-restart-broke-off), and is mended.
