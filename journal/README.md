@@ -94,9 +94,11 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [checker-kinds](design/checker-kinds.md) | Testers found losses and wrong answers that the checker could not have seen, because its load never did what they did. |
 | Tests and measurements | [checker](design/checker.md) | Clients' histories are judged against each promise. Stands: yes. |
 | Tests and measurements | [exact-replay](design/exact-replay.md) | Why the simulation overlays Go's runtime instead of passing a scheduler around, and how its time under the race detector was cut. |
+| Tests and measurements | [excusing-starvation](design/excusing-starvation.md) | Why a missed deadline is excused only by time that the run's own processes lost, and three more gaps in the tests. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
 | Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
+| Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
 | The cluster and its front | [detection-and-builds](design/detection-and-builds.md) | The client turns a repository into a plan, and the node that has the upload carries it out before any stack is entered. |
 | The cluster and its front | [directory-failures](design/directory-failures.md) | Stacks vouch for their domains, listings and recovery do with what answers, and slow nodes say so. Stands: yes. |
