@@ -27,6 +27,18 @@ A second counts if some task waited for half of it or more, and then only for th
 
 **Left.** The run's own load counts: on two cores its seconds read 25 to 97%. And `wake-time` still cannot fail a test, since its bug takes no starvation.
 
+## Runs under the rule
+
+| Where | Result |
+|---|---|
+| Six cores, at a load that fell from about 90 to 16 | Passed, with no deadline missed |
+| Two cores, one cluster at a time | Passed. Three takeovers of 10.8 s at most were excused, each with over 7 s lost |
+| CI's lane, at a load of about 130 from other work | **Two tests failed** on `takeover`, in outages that the old rule would have excused |
+
+In `TestPointsAndRewindsHoldUnderFaults` one outage took 36.7 s, of which 25.2 were lost. In `TestPromisesHoldUnderFaults` one took 17.4 s, with 6.6 lost.
+That began 7 s after a wipe, while the stack's change of members was failing and being tried again; a partition and a kill of the wiped node followed. So the next fault may come before a repair has ended.
+Neither was traced further, and the rule was not eased.
+
 ## The planted refusal
 
 With the guard `refusal` dropped, each refusal takes 5.5 s. The run had three cores, and twelve busy loops three others. The machine's load was about 100.

@@ -104,3 +104,5 @@ About half of the volume's slowest test is the race detector's checks of reads, 
 `make test-quick` took 124 s in one run on 32 otherwise idle cores, with its packages compiled. `lab/sim` took 106 s of it, `cluster` 84 and `host` 66.
 
 At a load of about 100, `TestNothingFailsBetweenOrDuringOrderlyRestarts` failed once: a restart broke off a `fill` that had run for 11.3 s. [The check was wrong](../../design/excusing-starvation.md#the-fill-that-a-restart-broke-off), and is mended.
+
+At a load of about 130, two tests of `test/chaos` [missed `takeover` by more than their runs were starved](../../design/excusing-starvation.md#runs-under-the-rule). That is not traced.
