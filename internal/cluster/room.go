@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
+	diskroom "tidewell/internal/store/room"
 	"tidewell/internal/store/statefile"
 )
 
@@ -23,20 +25,27 @@ const (
 	marginShare     = 10
 	mostMarginBytes = 16 << 30
 	remeasureAfter  = 30 * time.Second
+	// refillPeriod is how long after it has joined a node may stand in for one that is gone.
+	refillPeriod = 24 * time.Hour
+	// clearBytes is how far a disk must get from being short to be no longer called so.
+	clearBytes = 64 << 20
 )
 
 // room measures a node's disk.
 type room struct {
-	dir    string
-	groups atomic.Pointer[group.Host] // nil while the node joins
-	scale  *scale
+	dir     string
+	groups  atomic.Pointer[group.Host]  // nil while the node joins
+	members atomic.Pointer[member.List] // likewise
+	scale   *scale
 
+	joinedAt     func() time.Time // call it only once there are groups
 	remeasure    rate.Sometimes
 	largestBytes atomic.Int64 // of a volume
 }
 
 func newRoom(dir string) *room {
-	return &room{dir: dir, scale: newScale(), remeasure: rate.Sometimes{Interval: remeasureAfter}}
+	joinedAt := sync.OnceValue(func() time.Time { return birthOf(filepath.Join(dir, groupsFolder)) })
+	return &room{dir: dir, joinedAt: joinedAt, scale: newScale(), remeasure: rate.Sometimes{Interval: remeasureAfter}}
 }
 
 // spareBytes returns how much more a new replica may take, of which so much has arrived.
@@ -48,7 +57,63 @@ func (r *room) spareBytes(arrivedBytes int64) (int64, error) {
 			go func() { r.largestBytes.Store(slices.Max(append(r.volumeSizes(), 0))) }()
 		})
 	}
-	return spare - min(max(r.largestBytes.Load(), arrivedBytes), statefile.VolumeLeavesBytes), err
+	spare -= min(max(r.largestBytes.Load(), arrivedBytes), statefile.VolumeLeavesBytes)
+	if usual := r.usualFreeBytes(); usual > 0 {
+		spare = max(spare, free-usual*3/4)
+	}
+	return spare, err
+}
+
+// usualFreeBytes returns the median room of the neighbours if this node is new and another is gone, or else zero.
+// Such a node fills about as far as they are, as their tenants may have used the margin. If all nodes did so,
+// each would lower the bar for the next.
+func (r *room) usualFreeBytes() int64 {
+	members := r.members.Load()
+	if members == nil || r.groups.Load() == nil || time.Since(r.joinedAt()) > refillPeriod || len(members.Retirees()) == 0 {
+		return 0
+	}
+	var free []int64
+	for _, id := range members.Near() {
+		if bytes := freeIfUp(members, id); bytes > 0 {
+			free = append(free, bytes)
+		}
+	}
+	if slices.Sort(free); len(free) == 0 {
+		return 0
+	}
+	return free[len(free)/2]
+}
+
+// birthOf returns when a folder was made, or a time long past if its file system does not say.
+func birthOf(dir string) time.Time {
+	var stat unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat)
+	return time.Unix(stat.Btime.Sec, 0)
+}
+
+// freeIfUp returns what another node has reported, or zero if it is not up.
+func freeIfUp(members *member.List, node peer.ID) int64 {
+	if members.Lost(node, 0) {
+		return 0
+	}
+	return members.LoadOf(node).FreeBytes
+}
+
+// isOutvoted is group.Options.Outvoted.
+func (r *room) isOutvoted(voters []peer.ID, freeBytes int64) bool {
+	members := r.members.Load()
+	disks := diskroom.Working(voters, func(node peer.ID) int64 { return freeIfUp(members, node) })
+	delete(disks, members.Peers.Self())
+	return disks.Outvote(freeBytes, len(voters))
+}
+
+// isShort is member.Config.IsShort.
+func (r *room) isShort(was bool) bool {
+	free, err := statefile.FreeBytes(r.dir)
+	if was {
+		free -= clearBytes
+	}
+	return err == nil && diskroom.IsShort(r.largestBytes.Load(), free)
 }
 
 // freeBytes is zero only if it is not known.
@@ -115,6 +180,9 @@ func (c *Cluster) DiskFree(node peer.ID) int64 {
 	}
 	return c.Members.LoadOf(node).FreeBytes
 }
+
+// IsDown reports whether a node is listed as down or retired.
+func (c *Cluster) IsDown(node peer.ID) bool { return node != c.Peers.Self() && c.Members.Lost(node, 0) }
 
 // Cramped reports whether a neighbour keeps the rest of its disk for the stacks that it has.
 func (c *Cluster) Cramped(node peer.ID) bool { return c.Members.LoadOf(node).Cramped }

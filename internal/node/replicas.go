@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/room"
 	"tidewell/internal/wait"
 )
 
@@ -103,13 +104,22 @@ func (n *node) useOf(id app.ID) repair.Use {
 	return repair.OnlyVotes
 }
 
+// dataBytes is repair.Hooks.DataBytes.
+func (n *node) dataBytes(id app.ID) int64 {
+	if !wait.Closed(n.wired) {
+		return 0
+	}
+	state, _ := n.stacks.Peek(id) // a damaged replica holds nothing
+	return state.HeldBytes()
+}
+
 // weigh is cluster.Config.Weigh. Once a home has left, either holder of the images may get the next wake.
 func (n *node) weigh(id app.ID) (w placement.Weight) {
 	if wait.On(n.ctx, n.wired) != nil {
 		return w
 	}
 	state, _ := n.stacks.Peek(id) // a damaged replica is weighed again when it is rebuilt
-	w.Bytes = state.DataBytes + state.DBBytes + state.CacheBytes + state.History.Bytes
+	w.Bytes = state.HeldBytes() + state.History.Bytes
 	hasImages := n.stacks.Keeper.HasImages(id, state.State)
 	if hasImages || state.Open {
 		for _, part := range app.Parts {
@@ -176,7 +186,14 @@ func (n *node) onceWired(callback func(app.ID)) func(app.ID) {
 	}
 }
 
+// fetchBundle waits for room on a short disk that the stack can do without. A wake here would fetch the files itself.
 func (n *node) fetchBundle(id app.ID, release app.Release) {
+	const roomLook = 10 * time.Second
+	for self := n.cluster.Peers.Self(); room.IsShort(0, n.cluster.DiskFree(self)) && n.stacks.IsOutvoted(id, self); {
+		if !wait.For(n.ctx, roomLook) || n.stacks.IsGone(id) {
+			return
+		}
+	}
 	if _, err := n.bundles.Ensure(n.ctx, release.Bundle, n.stacks.Replicas(id)); err != nil && n.ctx.Err() == nil {
 		n.logger.Warn("release files are not here yet", "stack", id, "version", release.Version, "error", err)
 	} else if err == nil && release.Static != "" {

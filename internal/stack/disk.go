@@ -2,8 +2,10 @@ package stack
 
 import (
 	"cmp"
+	"slices"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/volume"
@@ -12,6 +14,7 @@ import (
 // describeVolumes says how much each volume holds, and why any is full.
 func (m *Manager) describeVolumes(state ledger.State, status *Status) {
 	limit, free := status.Release.Limits.DiskBytes, m.diskFree(status.ID)
+	status.Short = slices.DeleteFunc(slices.Clone(status.Replicas), func(node peer.ID) bool { return !m.IsShortOn(node, state) })
 	status.DiskUsedBytes = map[app.Part]int64{}
 	for _, part := range app.Durable {
 		used, name, limit, cure := *state.VolumeBytes(part), "/data", limit, ", or deploy with a larger --disk"

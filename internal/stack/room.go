@@ -1,11 +1,14 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/stack/ledger"
@@ -14,48 +17,68 @@ import (
 	"tidewell/internal/wait"
 )
 
-const (
-	// exhaustedDiskBytes is less than any volume leaves free. Such a disk has failed, and the stack goes on without it.
-	exhaustedDiskBytes = 32 << 20
-	claimLook          = 20 * time.Millisecond
-)
+const claimLook = 20 * time.Millisecond
 
-// disks returns the room of the stack's replicas, but for those that are not known, and other nodes' that have failed.
-func (m *Manager) disks(id app.ID) map[peer.ID]int64 {
+// freeIfUp returns a node's room, or zero if it is down or that is not known.
+func (m *Manager) freeIfUp(node peer.ID) int64 {
+	if m.DiskFree == nil || m.IsDown != nil && m.IsDown(node) {
+		return 0
+	}
+	return m.DiskFree(node)
+}
+
+// decidingDisks returns the working disks that the stack cannot do without.
+func (m *Manager) decidingDisks(id app.ID) room.Disks {
+	replicas := m.Replicas(id)
+	return room.Working(replicas, m.freeIfUp).Deciding(len(replicas))
+}
+
+// diskFree returns the room that the stack's volumes go by.
+func (m *Manager) diskFree(id app.ID) int64 { return m.decidingDisks(id).Least(volume.Unlimited) }
+
+// ownDiskFree does not count a disk that has failed, which the stack leaves at its first failed write.
+func (m *Manager) ownDiskFree() int64 {
+	return room.Working([]peer.ID{m.self}, m.freeIfUp).Least(volume.Unlimited)
+}
+
+// IsOutvoted reports whether a quorum of the stack's replicas has clearly more room than a node.
+func (m *Manager) IsOutvoted(id app.ID, node peer.ID) bool {
+	replicas, free := m.Replicas(id), m.freeIfUp(node)
+	return free > 0 && room.Working(replicas, m.freeIfUp).Outvote(free, len(replicas))
+}
+
+// IsShortOn reports whether a node that is up is short of room for a stack in that state.
+func (m *Manager) IsShortOn(node peer.ID, state ledger.State) bool {
+	free := m.freeIfUp(node)
+	return free > 0 && room.IsShort(state.HeldBytes(), free)
+}
+
+// historyDisks are those that may cost points. That cannot be undone, so a node that is away or not yet heard
+// from keeps its vote: one short disk drops nothing while another node reboots.
+func (m *Manager) historyDisks(replicas []peer.ID) room.Disks {
 	if m.DiskFree == nil {
 		return nil
 	}
-	disks := map[peer.ID]int64{}
-	for _, node := range m.Replicas(id) {
-		if free := m.DiskFree(node); free >= exhaustedDiskBytes || free > 0 && node == m.self {
+	disks := room.Disks{}
+	for _, node := range replicas {
+		if free := cmp.Or(m.DiskFree(node), volume.Unlimited); !room.IsExhausted(free) || node == m.self {
 			disks[node] = free
 		}
 	}
-	return disks
-}
-
-// diskFree returns the least room that a working disk with one of the stack's replicas is known to have.
-func (m *Manager) diskFree(id app.ID) int64 {
-	least := int64(volume.Unlimited)
-	for _, free := range m.disks(id) {
-		if free >= exhaustedDiskBytes {
-			least = min(least, free)
-		}
-	}
-	return least
+	return disks.Deciding(len(replicas))
 }
 
 // HistoryRoom returns what a stack's points may take. The disks have a say only over the automatic ones.
 func (m *Manager) HistoryRoom(id app.ID, state ledger.State) ledger.Room {
-	own, dataBytes := state.LargestDiskBytes(), state.DataBytes+state.DBBytes+state.CacheBytes
-	automatic, forArchive, atRest := own, own, own
-	for node, free := range m.disks(id) {
-		forArchive, atRest = min(forArchive, room.ForArchive(dataBytes, free)), min(atRest, room.ForArchiveAtRest(free))
-		if room.IsShort(dataBytes, free) {
-			automatic = 0
-		} else if room.IsTight(dataBytes, free) || m.Cramped != nil && m.Cramped(node) {
-			automatic = min(automatic, room.TightHistoryBytes)
-		}
+	replicas, own, data := m.Replicas(id), state.LargestDiskBytes(), state.HeldBytes()
+	free, automatic, forArchive, atRest := m.historyDisks(replicas).Least(volume.Unlimited), own, own, own
+	if free < volume.Unlimited {
+		forArchive, atRest = min(own, room.ForArchive(data, free)), min(own, room.ForArchiveAtRest(free))
+	}
+	if room.IsShort(data, free) {
+		automatic = 0
+	} else if room.IsTight(data, free) || m.mostAreCramped(replicas) {
+		automatic = min(automatic, room.TightHistoryBytes)
 	}
 	if failpoint.Removed(failpoint.Rank) {
 		own = automatic
@@ -63,31 +86,33 @@ func (m *Manager) HistoryRoom(id app.ID, state ledger.State) ledger.Room {
 	return ledger.Room{Bytes: own, AutomaticBytes: automatic, ArchiveBytes: forArchive, RestingBytes: atRest, BundleBytes: m.Bundles.SizeOfAll}
 }
 
-// CheckRoom returns room.ErrShort unless each of a stack's replicas can spare replicaBytes, and this node scratchBytes on top.
-func (m *Manager) CheckRoom(id app.ID, replicaBytes, scratchBytes int64) error {
-	for node, free := range m.disks(id) {
-		needed := replicaBytes
-		if node == m.self {
-			needed += scratchBytes
-		}
-		if room.IsShort(0, free) {
-			return fmt.Errorf("%w: it has only %d MiB free", room.ErrShort, free>>20)
-		} else if room.IsShort(0, free-needed) {
-			return fmt.Errorf("%w: it cannot spare %d MiB of the %d that are free", room.ErrShort, needed>>20, free>>20)
-		}
+func (m *Manager) mostAreCramped(replicas []peer.ID) bool {
+	return m.Cramped != nil && len(replicas) > 0 && len(slices.DeleteFunc(slices.Clone(replicas), m.Cramped)) <= len(replicas)/2
+}
+
+// CheckRoom returns room.ErrShort unless this node, and each replica that the stack cannot do without, can spare so much.
+func (m *Manager) CheckRoom(id app.ID, bytes int64) error {
+	free := m.diskFree(id)
+	if own := m.freeIfUp(m.self); own > 0 && m.Groups.Holds(directory.GroupID(id)) {
+		free = min(free, own)
+	}
+	if room.IsShort(0, free) {
+		return fmt.Errorf("%w: it has only %d MiB free", room.ErrShort, free>>20)
+	} else if room.IsShort(0, free-bytes) {
+		return fmt.Errorf("%w: it cannot spare %d MiB of the %d that are free", room.ErrShort, bytes>>20, free>>20)
 	}
 	return nil
 }
 
 // ClaimRoom is CheckRoom for work that takes a while. Its context ends, with room.ErrShort as the cause, once a disk is short.
-func (m *Manager) ClaimRoom(ctx context.Context, id app.ID, replicaBytes, scratchBytes int64) (_ context.Context, done func(), _ error) {
-	if err := m.CheckRoom(id, replicaBytes, scratchBytes); err != nil {
+func (m *Manager) ClaimRoom(ctx context.Context, id app.ID, bytes int64) (_ context.Context, done func(), _ error) {
+	if err := m.CheckRoom(id, bytes); err != nil {
 		return ctx, func() {}, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for wait.For(ctx, claimLook) {
-			if err := m.CheckRoom(id, 0, 0); err != nil {
+			if err := m.CheckRoom(id, 0); err != nil {
 				cancel(err)
 			}
 		}

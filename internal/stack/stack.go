@@ -65,6 +65,8 @@ type Options struct {
 	NoStandby bool
 	// DiskFree, if set, returns the room on a node's disk, or zero if that is not known.
 	DiskFree func(peer.ID) int64
+	// IsDown, if set, reports whether a node is listed as anything but up.
+	IsDown func(peer.ID) bool
 	// Cramped, if set, reports whether a node is short of room.
 	Cramped func(peer.ID) bool
 	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.

@@ -32,6 +32,8 @@ type Status struct {
 	Failure string
 	// Behind lists the replicas that lack much of the data, or are not heard from. Summary leaves it out.
 	Behind []peer.ID
+	// Short lists the replicas whose disks are short for the stack.
+	Short []peer.ID
 	// Unconfirmed says that no quorum answered, so all this may be old. Summary leaves it out.
 	Unconfirmed bool
 	// Awaited then lists the nodes that have yet to vouch for a replica's disk.

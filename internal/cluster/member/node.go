@@ -27,7 +27,9 @@ type Node struct {
 	// Level is the highest format level that it knows.
 	Level format.Level `cbor:"16,keyasint,omitempty"`
 	// Slow says that its neighbours' probes take far longer with it than with each other.
-	Slow   bool   `cbor:"17,keyasint,omitempty"`
+	Slow bool `cbor:"17,keyasint,omitempty"`
+	// Short says that its disk is short for its largest volume.
+	Short  bool   `cbor:"18,keyasint,omitempty"`
 	Health Health `cbor:"-"`
 }
 
@@ -120,6 +122,20 @@ func (l *List) announce() {
 	} else if l.self.incarnation = listed.incarnation; l.self != listed && !l.Removed(l.selfID) {
 		l.self.incarnation++
 		l.Gossip.Publish(l.self.entry())
+	}
+}
+
+// judgeDisk sets Short in this node's record, for the next announcement.
+func (l *List) judgeDisk() {
+	if l.cfg.IsShort == nil {
+		return
+	}
+	short := l.cfg.IsShort(l.Self().Short)
+	l.announceMu.Lock()
+	defer l.announceMu.Unlock()
+	if short != l.self.Short {
+		l.self.Short = short
+		l.cfg.Logger.Warn("the room on this node's disk has changed", "short", short)
 	}
 }
 

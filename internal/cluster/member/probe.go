@@ -101,6 +101,7 @@ func (l *List) probeLoop() {
 			timer.Reset(probeLoopGap - time.Since(lastRound))
 		case lastRound = <-timer.C:
 			l.judgeSpeed()
+			l.judgeDisk()
 			l.announce()
 			timer.Reset(p.round())
 		}

@@ -158,6 +158,9 @@ type Neighbour struct {
 // FreeShare is the node's part of its machine's free space.
 func (n Neighbour) FreeShare() float64 { return float64(n.FreeBytes) / float64(max(n.Sharers, 1)) }
 
+// Near returns the other nodes that are near this one. The caller must not change the list.
+func (l *List) Near() []peer.ID { return l.neighbourhood().near }
+
 // Neighbours returns this node, those near it and its mates. One that missed its last probe is Down.
 func (l *List) Neighbours() []Neighbour {
 	n := l.neighbourhood()

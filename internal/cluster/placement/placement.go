@@ -79,7 +79,7 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 		case n.Draining:
 		case n.ID == home:
 			chosen = append(chosen, n)
-		case n.Health == member.Up && n.Slow:
+		case n.Health == member.Up && (n.Slow || n.Short):
 			slow = append(slow, n)
 		case n.Health == member.Up:
 			up = append(up, n)
@@ -102,7 +102,7 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 // homeFirst puts first the one of the chosen with the fewest wakes, among those of the first one's platform.
 func homeFirst(chosen []member.Node, neighbours []member.Neighbour) {
 	for _, n := range lightestBy(neighbours, wakes) {
-		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && !n.Slow && n.Platform == chosen[0].Platform {
+		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && !n.Slow && !n.Short && n.Platform == chosen[0].Platform {
 			chosen[0], chosen[i] = chosen[i], chosen[0]
 			return
 		}

@@ -60,6 +60,7 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 	}
 	switch {
 	case j.leave:
+		r.Reserve.Spend()
 		if members, err = r.leave(ctx, id, members, j.Fresh); errors.Is(err, ErrInUse) && j.instead != 0 {
 			j.why, j.change = "leave a stack where it is in use", change{Old: j.instead}
 			members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, j.change})

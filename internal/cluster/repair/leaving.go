@@ -43,6 +43,9 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
 		return leave("drop a surplus copy", others[staying].ID), waitTicks
 	}
+	if successor := s.roomierPlace(id, n, members, v); successor != 0 {
+		return leave("leave a short disk", successor), shortTicks
+	}
 	if !v.healthy() || !s.node.Draining && (!s.quiet || !s.couldSeparate(v, members)) {
 		return job{}, 0
 	}

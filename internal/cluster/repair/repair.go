@@ -70,6 +70,8 @@ type Hooks struct {
 	Movable func(id app.ID) bool
 	// Use says what this node has of the stack besides its replica.
 	Use func(id app.ID) Use
+	// DataBytes, if set, returns what the stack's volumes hold. Without it no replica leaves a short disk.
+	DataBytes func(id app.ID) int64
 	// MakeWay puts a copy off while wakes need the node.
 	MakeWay func(ctx context.Context, stack string)
 	// Supply has a node store what a replica needs besides its log and its machine. It is called
@@ -91,6 +93,7 @@ const (
 	standInTicks    = 10  // that each voter leaves to those before it
 	surplusTicks    = 600 // that a move may take before others finish it, unless its mover has forgotten it
 	unevenTicks     = 30  // that load must be uneven before replicas move
+	shortTicks      = 30  // that a disk must be short before its replicas move
 	seekTicks       = 15  // between a stranded replica's looks at the directory
 	maxBackoffTicks = 30
 )

@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
+	"tidewell/internal/store/room"
 	"tidewell/internal/wait"
 )
 
@@ -60,6 +63,34 @@ func (r *Repairer) donor(usual peer.ID, voters []peer.ID) peer.ID {
 		}
 	}
 	return best
+}
+
+// roomierPlace returns a node to take a replica for which this disk is short, or zero. The replica must have room to spare
+// there, or it would soon move again. It gives up a separate failure domain only when its disk is about to take no more.
+func (s *survey) roomierPlace(id group.ID, n *note, members group.Members, v voters) peer.ID {
+	free := s.own.FreeBytes
+	if s.DataBytes == nil || free == 0 || !room.MayBeShort(free) || s.node.Draining || !v.healthy() || v.count() != placement.Copies {
+		return 0
+	}
+	stack, _ := directory.StackOf(id)
+	data := s.DataBytes(stack)
+	if !room.IsShort(data, free) {
+		return 0
+	}
+	bytes := max(data, s.WeightOf(stack).Bytes)
+	ample := slices.DeleteFunc(slices.Clone(s.roomy), func(c member.Neighbour) bool { return room.IsTight(data, c.FreeBytes-bytes) })
+	candidates := s.learnersFirst(members, placement.ByLoad(ample))
+	candidates = slices.DeleteFunc(candidates, func(c member.Node) bool {
+		return time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c) || c.Short
+	})
+	successor, gain, ok := v.successor(s.node, candidates)
+	if !ok || gain < 0 && !room.IsShort(0, free) {
+		return 0
+	}
+	if s.unsettled = true; s.Use != nil && s.Use(stack) == RunsHere { // it first gets another home, or sleeps
+		return 0
+	}
+	return successor.ID
 }
 
 // noteRefusal follows a job that has failed.

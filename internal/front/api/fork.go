@@ -113,7 +113,7 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	if err != nil {
 		return origin, first, err
 	}
-	if err := a.Stacks.CheckRoom(call.id, parent.DBBytes, 0); err != nil { // a database may rewrite its pages unasked
+	if err := a.Stacks.CheckRoom(call.id, parent.DBBytes); err != nil { // a database may rewrite its pages unasked
 		return origin, first, err
 	}
 	if origin.At = (ledger.Points{point}); order.TTL > 0 {

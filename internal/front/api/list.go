@@ -158,6 +158,7 @@ func (a *API) listNodes(w http.ResponseWriter, r *http.Request) error {
 	for _, n := range a.Cluster.Members.All() {
 		item := client.Node{Name: n.Name, ID: n.ID.String(), State: "up", Zone: n.Zone, Machine: n.Machine, HTTP: n.HTTPAddr, API: n.APIAddr, Peer: n.PeerAddr}
 		item.Level, item.Slow = int(a.Cluster.Members.LevelOf(n.ID)), n.Slow && n.Health == member.Up
+		item.Short = n.Short && n.Health == member.Up
 		if n.Health != member.Up {
 			item.State = "down"
 		} else if n.Draining {

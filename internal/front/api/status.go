@@ -17,7 +17,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 	}
 	status := client.Status{
 		App: a.describe(call.id, summarize(found)), ID: call.id, URL: a.url(call), Epoch: found.Epoch, Level: int(found.Level),
-		Unconfirmed: found.Unconfirmed, Behind: a.names(found.Behind), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
+		Unconfirmed: found.Unconfirmed, Behind: a.names(found.Behind), Short: a.names(found.Short), AwakeBecause: found.AwakeBecause, Parts: map[app.Part]app.State{}, Details: found.Parts,
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 		Origin: describeOrigin(found.Origin), Off: found.Release.Off,
 	}

@@ -100,19 +100,21 @@ func (a *API) heldBytes(id app.ID, kept []string) int64 {
 }
 
 // replicate puts a bundle on a majority of the replicas. A new one must leave room on each, beside
-// the bundles that the app holds already. A disk that is full anyway has no say.
+// the bundles that the app holds already. A disk that is full anyway has no say, and one that is outvoted is left out.
 func (a *API) replicate(ctx context.Context, id app.ID, digest string, kept []string, replicas []peer.ID) error {
 	if !slices.Contains(kept, digest) {
 		a.triedBy(id).Add(digest)
 		size, heldBytes := a.Bundles.Size(digest), a.heldBytes(id, kept)
 		for _, node := range replicas {
 			free := a.Cluster.DiskFree(node)
-			if free < statefile.LeastLeftBytes {
+			if free < statefile.LeastLeftBytes || a.Cluster.IsDown(node) {
 				continue
 			} else if node != a.peers.Self() {
 				free -= size
 			}
-			if statefile.Crowds(heldBytes, max(free, statefile.LeastLeftBytes)) {
+			if crowds := statefile.Crowds(heldBytes, max(free, statefile.LeastLeftBytes)); crowds && a.Stacks.IsOutvoted(id, node) {
+				replicas = slices.DeleteFunc(slices.Clone(replicas), func(other peer.ID) bool { return other == node })
+			} else if crowds {
 				return fmt.Errorf("%w: they take %d MiB on %s, and the app's releases %d in all", bundle.ErrNoRoom, size>>20, a.Cluster.Members.Name(node), heldBytes>>20)
 			}
 		}

@@ -82,6 +82,13 @@ func (m *Metrics) Watch(c *cluster.Cluster, stacks *stack.Manager) {
 	gauge("forks", "Copies in the cluster with acknowledged writes that their app or shard lacks.", func() int { return len(c.Repair.Forks()) })
 	gauge("stacks_short", "Stacks with a replica on this node, and fewer than three that are up.", func() int { return c.Repair.Risks().Short })
 	gauge("stacks_in_one_zone", "Stacks with a replica on this node that the loss of one zone would stop.", func() int { return c.Repair.Risks().InOneZone })
+	gauge("disk_free_bytes", "Room on this node's disk.", func() int { return int(c.DiskFree(c.Peers.Self())) })
+	gauge("disk_short", "1 if this node's disk is short for its largest volume.", func() int {
+		if c.Members.Self().Short {
+			return 1
+		}
+		return 0
+	})
 	gauge("peer_connections", "Open connections to other nodes.", func() int { return c.Peers.Stats().Connections })
 	gauge("nodes", "Nodes in the cluster, as this one knows.", c.Members.Count)
 	gauge("nodes_down", "Nodes that gossip says are down.", func() (down int) {

@@ -68,8 +68,8 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 			Unlisted: service.StagingFolder,
 
 			Dir: fmt.Sprintf("%s.%d.%s", e.ID, e.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
-			DiskFree: e.node.DiskFree,
-			OnLoss:   func(err error) { e.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
+			DiskFree: e.node.DiskFree, OwnDiskFree: e.node.OwnDiskFree,
+			OnLoss: func(err error) { e.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
 		if part != app.Web {
 			opts.BeforeWrite = func() error { return e.settleSyncs(e.ctx) } // a row or a job may say that a file is stored

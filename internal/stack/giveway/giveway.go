@@ -1,4 +1,5 @@
-// Package giveway moves a stack away from a node whose Redis refuses its append-only file, since another may have a later Redis.
+// Package giveway moves a stack away from a node that cannot serve it well: one whose disk is short,
+// or whose Redis refuses its append-only file, since another may have a later Redis.
 package giveway
 
 import (
@@ -28,10 +29,11 @@ const (
 
 // Mover is one node's part.
 type Mover struct {
-	stacks  *stack.Manager
-	logger  *slog.Logger
-	refused sync.Map // app.ID to the time of its last refusal here
-	moving  sync.Map // has the app.ID of each Refused that is at work
+	stacks    *stack.Manager
+	logger    *slog.Logger
+	refused   sync.Map // app.ID to the time of its last refusal here
+	moving    sync.Map // has the app.ID of each Refused that is at work
+	leftShort sync.Map // has the app.ID of each stack that is leaving a short disk, or has lately tried to
 }
 
 // New begins to answer the other nodes.
@@ -73,10 +75,19 @@ func (m *Mover) findUntried(ctx context.Context, id app.ID) peer.ID {
 func (m *Mover) move(ctx context.Context, id app.ID, to peer.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
-	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
-	if err := verb.Move(ctx, m.stacks, id, to); errors.Is(err, stack.ErrSleepCancelled) {
+	err := m.moveIfQuiet(ctx, id, to)
+	if errors.Is(err, stack.ErrSleepCancelled) {
 		return m.shutOut(ctx, id, to)
-	} else if err != nil || !wasAskedFor {
+	}
+	return err
+}
+
+// moveIfQuiet fails with stack.ErrSleepCancelled if the stack is in use.
+func (m *Mover) moveIfQuiet(ctx context.Context, id app.ID, to peer.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+	defer cancel()
+	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
+	if err := verb.Move(ctx, m.stacks, id, to); err != nil || !wasAskedFor {
 		return err
 	}
 	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)}) // for its workers. A failure is the new home's

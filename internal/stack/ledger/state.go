@@ -236,6 +236,9 @@ func (s *State) written(part app.Part) *uint64 {
 	return &s.DataWritten
 }
 
+// HeldBytes is what all volumes count together.
+func (s State) HeldBytes() int64 { return s.DataBytes + s.DBBytes + s.CacheBytes }
+
 // VolumeBytes points to what a part's volume counted against its quota after its last write.
 func (s *State) VolumeBytes(part app.Part) *int64 {
 	switch part {

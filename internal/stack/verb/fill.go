@@ -25,7 +25,7 @@ func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part
 	for _, store := range volumes {
 		bytes += store.UsedBytes()
 	}
-	filling, done, err := m.ClaimRoom(ctx, id, bytes, 0)
+	filling, done, err := m.ClaimRoom(ctx, id, bytes)
 	if err != nil {
 		return err
 	}

@@ -108,6 +108,9 @@ type Options struct {
 	Throttle func(ctx context.Context, id ID, bytes int) error
 	// FreeBytes, if set, returns the room on the disk, so that copies and diffs do not take the last of it.
 	FreeBytes func() (int64, error)
+	// Outvoted, if set, reports whether a quorum of the voters, without this node, has clearly more than so much room.
+	// It must not block, and needs FreeBytes.
+	Outvoted func(voters []peer.ID, freeBytes int64) bool
 	// SpareBytes, if set, returns how much more a learner's copy may take, once so much has arrived.
 	SpareBytes func(id ID, arrivedBytes int64) (int64, error)
 	// Reserve, if set, has room for the marker that a replica leaves when it is removed from a full disk.

@@ -27,6 +27,7 @@ type Host struct {
 	surveys surveys
 	checks  checks
 	trips   trips
+	free    freeReading
 	life    uint64 // see wire.Message.Life
 	boot    uint64
 

@@ -97,6 +97,7 @@ func (s *slot) receive(from peer.ID, m *wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
+	case s.isLeftBehind(from, m):
 	case s.live != nil:
 		s.seekVouchers()
 		s.live.run(func(c *core.Core) { c.Step(from, m) })

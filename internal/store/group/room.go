@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
+	"tidewell/internal/store/room"
 )
 
 // A copy is built beside the old machine, and a diff keeps the blocks that it replaces until it is whole. Neither
@@ -22,25 +23,36 @@ const (
 	leastFreeBytes = 48 << 20
 	// smallFetchBytes are never refused. A quorum may be waiting for them.
 	smallFetchBytes = 1 << 20
-	// A learner without room rests for a tenth of the time that this has lasted, up to maxCrampedRest.
+	// A learner without room, or a voter that is not needed, rests for a tenth of the time that this has lasted, up to maxCrampedRest.
 	maxCrampedRest = time.Minute
 )
 
 type roomGuard struct {
 	io.Reader
 	freeBytes func() (int64, error) // may be nil
+	fetch     *fetch
 	readBytes int
 }
 
 func (g *roomGuard) Read(p []byte) (int, error) {
 	if g.readBytes > smallFetchBytes && g.freeBytes != nil {
-		if free, err := g.freeBytes(); err == nil && free < leastFreeBytes {
+		if free, err := g.freeBytes(); err == nil && g.leavesTooLittle(free) {
 			return 0, fmt.Errorf("only %d MiB are free: %w", free>>20, syscall.ENOSPC)
 		}
 	}
 	n, err := g.Reader.Read(p)
 	g.readBytes += n
 	return n, err
+}
+
+// leavesTooLittle stops a large fetch sooner if its group can do without it.
+func (g *roomGuard) leavesTooLittle(freeBytes int64) bool {
+	if freeBytes >= max(leastFreeBytes, min(2*int64(g.readBytes), room.LastBytes)) {
+		return false
+	}
+	g.fetch.mu.Lock()
+	defer g.fetch.mu.Unlock()
+	return freeBytes < leastFreeBytes || g.fetch.isDispensable(freeBytes)
 }
 
 // guard stops a fetch in time. A new replica stops much sooner than a voter, for which a quorum
@@ -50,7 +62,7 @@ func (f *fetch) guard(fetched wal.Contents, isDiff bool, data io.Reader) io.Read
 	if opts.SpareBytes != nil && !isDiff && !fetched.Members.Votes(opts.Self) {
 		data = &spareGuard{Reader: data, slot: f.slot}
 	}
-	return &roomGuard{Reader: data, freeBytes: opts.FreeBytes}
+	return &roomGuard{Reader: data, freeBytes: opts.FreeBytes, fetch: f}
 }
 
 // spareGuard remembers how much did not fit, so that a later try ends at once unless there is more room.
@@ -96,7 +108,7 @@ func (f *fetch) noteRoom(fetched wal.Contents, result error) {
 	}
 	if now := f.host.opts.Scheduler.Now(); !wasCramped {
 		f.crampedSince = now
-	} else if f.cramped && !fetched.Members.Votes(f.host.opts.Self) {
+	} else if f.cramped && (!fetched.Members.Votes(f.host.opts.Self) || f.isDispensable(leastFreeBytes)) {
 		f.retryAt = now.Add(min(now.Sub(f.crampedSince)/10, maxCrampedRest))
 	}
 	if !f.cramped || !wasCramped || !f.onDisk {

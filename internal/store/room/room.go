@@ -6,6 +6,8 @@
 //  2. [IsShort]: they go, but [ForArchive], passing work ends, and new marks, rewinds and forks are refused.
 //  3. [ToGrow]: volumes stop growing, the largest first.
 //  4. [ToUnshare]: blocks that a point or a fork also has can no longer be overwritten.
+//
+// These go by a stack's fullest disk, unless a quorum of the others can [Disks.Outvote] it.
 package room
 
 import (
@@ -35,6 +37,9 @@ func IsTight(dataBytes, freeBytes int64) bool { return IsShort(dataBytes, freeBy
 func IsShort(dataBytes, freeBytes int64) bool {
 	return freeBytes < min(dataBytes, statefile.VolumeLeavesBytes)+marginBytes
 }
+
+// MayBeShort reports whether a disk is short for the largest of apps.
+func MayBeShort(freeBytes int64) bool { return IsShort(statefile.VolumeLeavesBytes, freeBytes) }
 
 // ToGrow returns how much a volume may grow, which may be negative. It leaves as much free as it holds, up to a bound.
 func ToGrow(usedBytes, freeBytes int64) int64 {

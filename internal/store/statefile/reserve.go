@@ -50,7 +50,7 @@ func (r *Reserve) Lend(save func() error) error {
 	return err
 }
 
-// Spend gives most of the room to the logs, for work that an operator has ordered, if the disk is short.
+// Spend gives most of the room to the logs, for a recovery or for replicas that leave, if the disk is short.
 func (r *Reserve) Spend() {
 	if r == nil {
 		return

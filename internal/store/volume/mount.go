@@ -46,8 +46,10 @@ type MountOptions struct {
 	// SpareDeviceName, if not empty, stands in for a DeviceName that another mount on this machine has.
 	SpareDeviceName string
 	QuotaBytes      int64 // zero: no limit, not even DiskFree's
-	// DiskFree returns the least room that a replica's disk has left. It may be nil.
+	// DiskFree returns the least room that a disk has left which the replicas cannot do without. It may be nil.
 	DiskFree func() int64
+	// OwnDiskFree, if set, returns this node's, which may be less. The volume leaves only the last of that.
+	OwnDiskFree func() int64
 	// Overdraft makes this a database's volume; see cache.go.
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.

@@ -32,9 +32,31 @@ type limits struct {
 	writeThrough bool // see cache.go
 	takingDirty  bool
 
-	// Other replicas report their disks only now and then, so what was taken since the last change counts too.
-	diskFree, takenSince int64
-	readAt, changedAt    time.Time
+	disks, ownDisk reading
+	readAt         time.Time
+}
+
+// reading is a disk's room. Other replicas report theirs only now and then, so what was taken since the last change counts too.
+type reading struct {
+	reported, takenSince int64
+	changedAt            time.Time
+}
+
+func (r *reading) update(read func() int64, now time.Time) {
+	free := int64(Unlimited)
+	if read != nil {
+		free = read()
+	}
+	if free != r.reported || now.Sub(r.changedAt) >= diskReadingLife {
+		*r = reading{reported: free, changedAt: now}
+	}
+}
+
+func (r *reading) free() int64 { return r.reported - r.takenSince }
+
+// byDisks applies a rule of package room to the last readings.
+func (f *fileSystem) byDisks(rule func(usedBytes, freeBytes int64) int64) int64 {
+	return min(rule(f.usedBytes, f.disks.free()), rule(min(f.usedBytes, room.LastBytes), f.ownDisk.free()))
 }
 
 // Full reports whether a volume has all but reached its quota, or its share of a replica's disk.
@@ -52,11 +74,10 @@ func (f *fileSystem) room() (quota, disk int64) {
 	}
 	if now := time.Now(); now.Sub(f.readAt) >= diskReadingGap {
 		f.readAt = now
-		if free := f.opts.DiskFree(); free != f.diskFree || now.Sub(f.changedAt) >= diskReadingLife {
-			f.diskFree, f.takenSince, f.changedAt = free, 0, now
-		}
+		f.disks.update(f.opts.DiskFree, now)
+		f.ownDisk.update(f.opts.OwnDiskFree, now)
 	}
-	return f.quotaBytes - f.usedBytes, room.ToGrow(f.usedBytes, f.diskFree-f.takenSince)
+	return f.quotaBytes - f.usedBytes, f.byDisks(room.ToGrow)
 }
 
 // roomToUnshare goes by the last reading of the disks.
@@ -64,7 +85,7 @@ func (f *fileSystem) roomToUnshare() int64 {
 	if f.quotaBytes == 0 || f.opts.DiskFree == nil {
 		return Unlimited
 	}
-	return room.ToUnshare(f.usedBytes, f.diskFree-f.takenSince)
+	return f.byDisks(room.ToUnshare)
 }
 
 func (f *fileSystem) leastRoom() int64 {
@@ -140,7 +161,8 @@ func (f *fileSystem) charge(n *node, states []blockState) {
 	held := n.held.blocks
 	for _, state := range states {
 		if state != stored {
-			f.takenSince += blockBytes
+			f.disks.takenSince += blockBytes
+			f.ownDisk.takenSince += blockBytes
 		}
 		if state == hole {
 			held++

@@ -21,6 +21,9 @@ func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
 		if n.Slow {
 			n.State += ",slow"
 		}
+		if n.Short {
+			n.State += ",short"
+		}
 		return []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone, strconv.Itoa(n.Level)}
 	})
 }

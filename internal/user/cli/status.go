@@ -44,6 +44,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
 		{"failing because", status.Failure}, {"release", "v" + strconv.Itoa(status.Version)},
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
+		{"short of disk", strings.Join(status.Short, ", ")},
 		{"disk", fmt.Sprintf("database %d MiB, /data %d MiB, of %d MiB each",
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
 		{"fork of", describeOrigin(status.Origin)}, {"turned off", listActivities(status.Off)},

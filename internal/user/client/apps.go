@@ -52,6 +52,8 @@ type Status struct {
 	RolledBack bool `json:"rolled_back,omitempty"`
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
+	// Short names the replicas whose disks are short for the app.
+	Short []string `json:"short,omitempty"`
 	// Unconfirmed says that no quorum of the replicas answered, so all this may be old.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// WokenBy and AwakeBecause say why an awake app is so.

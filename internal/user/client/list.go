@@ -58,6 +58,7 @@ type Node struct {
 	Peer    string `json:"peer"`
 	Level   int    `json:"level"` // the highest format level that it knows
 	Slow    bool   `json:"slow,omitempty"`
+	Short   bool   `json:"short,omitempty"` // of disk
 }
 
 // NodeQuery selects nodes.

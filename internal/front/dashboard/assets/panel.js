@@ -21,6 +21,7 @@ function facts(status) {
   /** @type {[string, Node | string | undefined][]} */
   const all = [
     ["URL", status.url], ["Failing because", status.failure], ["Warning", warnings.filter(Boolean).join("; ")], ["Behind", status.behind?.join(", ")],
+    ["Short of disk", status.short?.join(", ")],
     ["Woken by", status.woken_by], ["Awake because", status.awake_because],
   ];
   for (const [part, { state, note }] of Object.entries(status.details)) all.push([part, note ? `${state}${state === "stopped" ? "" : "; earlier"}: ${note}` : state]);

@@ -1,0 +1,66 @@
+package giveway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack"
+	"tidewell/internal/wait"
+)
+
+const (
+	diskLook = time.Second
+	// sleepersLook is the time between looks at the stacks that sleep here, each of which is a read.
+	sleepersLook = 30 * time.Second
+	// A stack's images go with it, and may make its next home short. So it leaves a node once in leaveMemory.
+	leaveMemory = 10 * time.Minute
+)
+
+// LeaveShortDisk makes another replica the home of each stack for which this disk alone is short, until ctx ends.
+// isShort reports whether that can be so for any.
+func (m *Mover) LeaveShortDisk(ctx context.Context, isShort func() bool) {
+	go func() {
+		for wait.For(ctx, m.stacks.ChoreGap(sleepersLook)) {
+			if isShort() {
+				m.moveSleepers(ctx)
+			}
+		}
+	}()
+	for wait.For(ctx, diskLook) {
+		for _, id := range m.stacks.ShortHere() {
+			go m.leaveIfShort(ctx, id, m.move)
+		}
+	}
+}
+
+func (m *Mover) moveSleepers(ctx context.Context) {
+	for _, id := range m.stacks.Held() {
+		if !m.stacks.Active(id) && ctx.Err() == nil {
+			m.leaveIfShort(ctx, id, m.moveIfQuiet)
+		}
+	}
+}
+
+func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.Context, app.ID, peer.ID) error) {
+	to := m.stacks.RoomierHome(id)
+	if to == 0 {
+		return
+	}
+	if _, lately := m.leftShort.LoadOrStore(id, nil); lately {
+		return
+	}
+	rest := leaveMemory
+	switch err := move(ctx, id, to); {
+	case err == nil:
+		m.logger.Info("stack left a short disk", "stack", id, "to", to)
+	case ctx.Err() != nil || errors.Is(err, stack.ErrSleepCancelled):
+		rest = 0
+	default:
+		rest = moveTimeout
+		m.logger.Warn("stack did not leave a short disk", "stack", id, "error", err)
+	}
+	time.AfterFunc(rest, func() { m.leftShort.Delete(id) })
+}

@@ -1,0 +1,50 @@
+package stack
+
+import (
+	"maps"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/store/room"
+)
+
+// ShortHere lists the stacks that run on this node, and are worth a hand-over: its disk is half way from short to refusing their writes.
+func (m *Manager) ShortHere() []app.ID {
+	free := m.ownDiskFree()
+	if !room.MayBeShort(free) {
+		return nil
+	}
+	m.mu.Lock()
+	ids := slices.Collect(maps.Keys(m.residents))
+	m.mu.Unlock()
+	return slices.DeleteFunc(ids, func(id app.ID) bool {
+		s := m.session(id)
+		return s == nil || !room.IsShort(s.State().HeldBytes()/2, free)
+	})
+}
+
+// RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.
+// A disk that has failed could take no image, so it is not left this way.
+func (m *Manager) RoomierHome(id app.ID) peer.ID {
+	state, err := m.Peek(id)
+	free := m.ownDiskFree()
+	if err != nil || state.Owner != m.self || state.Destroyed || state.Open && !m.Active(id) ||
+		!room.IsShort(state.HeldBytes(), free) || !m.IsOutvoted(id, m.self) {
+		return 0
+	}
+	roomy := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return room.IsShort(state.HeldBytes(), m.freeIfUp(node)) })
+	if len(roomy) == 0 {
+		return 0
+	}
+	standby := m.Keeper.StandbyOf(id, state.State)
+	fitness := func(node peer.ID) int {
+		if node == standby {
+			return 2
+		} else if m.Platform != nil && m.Platform(node) == m.Platform(m.self) {
+			return 1
+		}
+		return 0
+	}
+	return slices.MaxFunc(roomy, func(a, b peer.ID) int { return fitness(a) - fitness(b) })
+}
