@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -144,4 +145,27 @@ func TestRepairLeavesATenthOfADisk(t *testing.T) {
 
 	require.NoError(t, unix.Ftruncate(filler, 0))
 	requireOnly(nodes[1:], small, large)
+}
+
+func TestANewDiskIsFilledAsFarAsItsNeighbours(t *testing.T) {
+	const diskBytes = 1 << 30
+	nodes := newZones(t, "aaaa")
+	for _, n := range nodes {
+		n.useSmallDisk()
+		require.NoError(t, unix.Mount("", n.cfg.Dir, "", unix.MS_REMOUNT, fmt.Sprint("size=", diskBytes)))
+	}
+	start(nodes...)
+	shop := deployOn("shop", nodes[:3]...)
+	nodes[1].write(shop.ID, "last")
+	requireOnly(nodes, shop)
+	for _, n := range nodes {
+		require.NoError(t, exec.Command("fallocate", "-l", fmt.Sprint(diskBytes*92/100), n.cfg.Dir+"/filler").Run())
+	}
+	eventually(t, func(c *assert.CollectT) { require.True(c, nodes[1].Cramped(nodes[3].id())) })
+
+	lost := nodes[0].id()
+	nodes[0].stop()
+	require.NoError(t, nodes[1].Members.Remove(lost))
+	nodes[1].awaitVoters(shop, nodes[1].id(), nodes[2].id(), nodes[3].id())
+	nodes[3].requireHas(shop.ID, "last")
 }

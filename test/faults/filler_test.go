@@ -8,12 +8,14 @@ import (
 	"tidewell/internal/store/statefile"
 )
 
-// The small disk is a follower's, of which the filler's home hears only every few seconds.
+// The small disks are the followers', of which the filler's home hears only every few seconds. One alone would be outvoted.
 func TestOneTenantCannotFillADisk(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	home, small := c.Nodes[0], c.Nodes[1]
-	changeDisk(t, c, small, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	for _, n := range c.Others(home) {
+		changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	}
 	neighbour := deployTenant(t, c, "neighbour", small)
 	deployTenant(t, c, "filler", home)
 

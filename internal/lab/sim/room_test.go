@@ -29,6 +29,7 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 		if err := errors.Join(markErr, err); err != nil {
 			l.Failf("mark and rewind: %v", err)
 		}
+		l.diskFree[2].Store(100 << 20)
 		l.diskFree[3].Store(100 << 20)
 		l.write(home)
 		if _, err := verb.Mark(home.Ctx, m, stackID, app.Marked, "tuesday"); !errors.Is(err, room.ErrShort) {
@@ -42,6 +43,7 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 		for _, p := range state.History.Points {
 			left = append(left, p.Cause)
 		}
+		l.diskFree[2].Store(100 << 30)
 		l.diskFree[3].Store(100 << 30)
 		if _, err := verb.Rewind(home.Ctx, m, stackID, ledger.Rewind{To: rewound.Undo}, sameRelease); err != nil {
 			l.Failf("undo the rewind: %v", err)
@@ -58,6 +60,7 @@ func TestAShorterHistoryFreesMarksOnAShortDisk(t *testing.T) {
 		m := managerOf(home)
 		_, firstErr := verb.Mark(home.Ctx, m, stackID, app.Marked, "first")
 		_, nextErr := verb.Mark(home.Ctx, m, stackID, app.Marked, "next")
+		l.diskFree[2].Store(100 << 20)
 		l.diskFree[3].Store(100 << 20)
 		_, _ = verb.Mark(home.Ctx, m, stackID, app.Marked, "refused") // its seal drops the automatic points, which would take outlived ones along
 		l.Sleep(2 * time.Minute)
@@ -68,6 +71,21 @@ func TestAShorterHistoryFreesMarksOnAShortDisk(t *testing.T) {
 		state, _ := m.Peek(stackID)
 		if err := errors.Join(firstErr, nextErr, err); err != nil || len(state.History.Points) != 1 {
 			l.Failf("the points are %v, after the error %v", state.History.Points, err)
+		}
+	})
+}
+
+func TestOneShortDiskDropsNoPoint(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		home := l.Node(1).Process()
+		m := managerOf(home)
+		l.diskFree[1].Store(100 << 30)
+		l.diskFree[3].Store(100 << 20) // and node 2 has yet to be heard from
+		before, _ := m.Peek(stackID)
+		_, err := verb.Mark(home.Ctx, m, stackID, app.Marked, "meanwhile")
+		l.Sleep(time.Hour)
+		if after, _ := m.Peek(stackID); err != nil || len(after.History.Points) <= len(before.History.Points) {
+			l.Failf("the points went from %v to %v, after the error %v", before.History.Points, after.History.Points, err)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,8 @@ type node struct {
 	onOpen         atomic.Pointer[func()] // runs as a machine is opened
 	cutFrom        atomic.Uint64          // a node that its messages do not reach
 	offline, gone  atomic.Bool
-	atFloor        atomic.Bool // it has no room for new replicas
+	atFloor        atomic.Bool  // it has no room for new replicas
+	shortBytes     atomic.Int64 // if set, its room, which the others outvote
 	added, removed atomic.Int64
 	dials          atomic.Int64
 }
@@ -109,7 +111,8 @@ func (n *node) start() {
 			}
 			return grouptest.OpenList(fsys, dir)
 		},
-		FreeBytes: func() (int64, error) { return freeBytes(fsys), nil },
+		FreeBytes: func() (int64, error) { return cmp.Or(n.shortBytes.Load(), freeBytes(fsys)), nil },
+		Outvoted:  func([]peer.ID, int64) bool { return n.shortBytes.Load() > 0 },
 		SpareBytes: func(group.ID, int64) (int64, error) {
 			if n.atFloor.Load() {
 				return -1, nil

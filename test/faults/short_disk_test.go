@@ -1,0 +1,85 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/store/statefile"
+	"tidewell/internal/user/client"
+	"tidewell/internal/user/dev"
+	"tidewell/test/harness"
+)
+
+func writeFile(c *harness.Cluster, name string, mib int) {
+	c.Tidewell("run", name, "--", "dd", "if=/dev/urandom", "of=/data/fill", "bs=1M", fmt.Sprint("count=", mib), "conv=fsync")
+}
+
+func awaitShort(c *harness.Cluster, name string, nodes ...string) {
+	c.Eventually(fmt.Sprint("the short nodes are ", nodes), func() bool { return slices.Equal(c.Status(name).Short, nodes) })
+}
+
+func removeFillers(t *testing.T, n *dev.Node) {
+	fillers, _ := filepath.Glob(filepath.Join(n.Dir, "filler*"))
+	for _, filler := range fillers {
+		require.NoError(t, os.Remove(filler))
+	}
+}
+
+func TestAShortFollowerCostsNoWriteAndNoPoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, short := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", home)
+	a.write(home)
+	a.sleep()
+	before, err := c.API(home).History(c.Context(), "shop")
+	require.NoError(t, err)
+
+	leaveFree(t, short.Dir, 200<<20)
+	awaitShort(c, "shop", short.Name)
+	c.Eventually("the list of nodes shows it", func() bool {
+		nodes, _ := c.API(home).Nodes(c.Context(), client.NodeQuery{})
+		return slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Name == short.Name && n.Short })
+	})
+	writeFile(c, "shop", 250)
+	free, err := statefile.FreeBytes(short.Dir)
+	require.NoError(t, err)
+	require.Greater(t, free, int64(64<<20))
+	require.False(t, logged(short, "no space left"))
+	c.Tidewell("mark", "shop", "meanwhile")
+	a.sleep()
+	after, err := c.API(home).History(c.Context(), "shop")
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(after.Points, func(p client.Point) bool { return p.ID == before.Points[0].ID }))
+
+	short.Kill()
+	writeFile(c, "shop", 260)
+	removeFillers(t, short)
+	c.Restart(short)
+	awaitShort(c, "shop")
+	a.proveReplica(short)
+}
+
+func TestAShortHomeHandsOverAndItsReplicaMoves(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4})
+	short, via := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", short)
+	before := a.writeAndRead(via)
+
+	leaveFree(t, short.Dir, 200<<20)
+	c.Eventually("it has another home", func() bool {
+		require.Equal(t, acknowledged, a.tryWrite(via, 16))
+		return a.owner() != short
+	})
+	require.Equal(t, before.Boot, a.read(via).Boot)
+	c.Eventually("its replica has moved", func() bool { return !slices.Contains(c.Status("shop").Replicas, short.Name) })
+	require.Equal(t, before.Boot, a.writeAndRead(via).Boot)
+}
