@@ -23,7 +23,7 @@ var ErrInUse = life.ErrInUse
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
 // The stack then stays away until ctx ends, and for two minutes more. If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	return m.handOver(ctx, id, to, membersIndex, life.Insist)
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: membersIndex})
 }
 
 // HandOverIfAsleep is HandOver for a move that can wait. It ends nothing, and fails with ErrInUse.
@@ -35,16 +35,17 @@ func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, m
 	if err := cmp.Or(m.Keeper.AwaitUpkeep(ctx, id), m.passImagesOn(ctx, id, to)); err != nil && !m.Active(id) {
 		return err
 	}
-	return m.handOver(ctx, id, to, membersIndex, life.IfAsleep)
+	return m.handOver(ctx, id, to, life.Order{Force: life.IfAsleep, Members: membersIndex})
 }
 
-func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64, force life.Force) error {
+func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.Order) error {
+	how.HandOver = true
 	relax := func() {}
-	if force == life.Insist && m.Active(id) {
+	if how.Force == life.Insist && m.Active(id) {
 		relax = m.Pace.Hurry(string(id))
 	}
 	r := m.lock(id)
-	order := r.place(ctx, life.Order{Force: force, HandOver: true, Members: membersIndex})
+	order := r.place(ctx, how)
 	r.unlock()
 	defer order.close()
 	if err := order.await(ctx); err != nil {

@@ -1,11 +1,14 @@
 package stack
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/store/room"
 )
 
@@ -19,9 +22,21 @@ func (m *Manager) ShortHere() []app.ID {
 	ids := slices.Collect(maps.Keys(m.residents))
 	m.mu.Unlock()
 	return slices.DeleteFunc(ids, func(id app.ID) bool {
-		s := m.session(id)
-		return s == nil || !room.IsShort(s.State().HeldBytes()/2, free)
+		if !m.Active(id) {
+			return true
+		}
+		state, err := m.Peek(id)
+		return err != nil || !room.IsShort(state.HeldBytes()/2, free)
 	})
+}
+
+// HandOverFromShortDisk is HandOver, but stops the parts cleanly if their images do not fit.
+func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID) error {
+	members, err := m.Groups.Members(directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, StopIfFull: true})
 }
 
 // RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.

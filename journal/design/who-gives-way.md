@@ -22,6 +22,6 @@ So the history no longer frees a disk for certain, and something else must stop 
 | Count the way back before a rewind, and refuse if it is over the room | It grows afterwards, as the present moves away from it. And an app near its limit could never rewind |
 | Let `after rewind` go as automatic | A search by time would then find the abandoned point |
 | Refuse marks before any automatic point goes | A disk is tight long before it is in danger, and a mark is worth more than they are |
-| Move replicas off a short disk | Not tried. An operator can `move` or `drain` |
+| Move replicas off a short disk | [Built later](one-short-disk.md), with the rule that one disk does not decide for three |
 
 **What is left.** Room is checked, not reserved: writers that begin together can overshoot by what they write between two reports of a disk.

@@ -83,3 +83,20 @@ func TestAShortHomeHandsOverAndItsReplicaMoves(t *testing.T) {
 	c.Eventually("its replica has moved", func() bool { return !slices.Contains(c.Status("shop").Replicas, short.Name) })
 	require.Equal(t, before.Boot, a.writeAndRead(via).Boot)
 }
+
+func TestAHomeTooShortForTheImagesHandsOverByACleanStop(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	short, via := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", short)
+	before := a.writeAndRead(via)
+	c.Tidewell("psql", "shop", "--", "-c", "create table bulk (a uuid, b uuid, c uuid, d uuid)",
+		"-c", "insert into bulk select gen_random_uuid(), gen_random_uuid(), gen_random_uuid(), gen_random_uuid() from generate_series(1, 1000000)") // fills its memory
+
+	leaveFree(t, short.Dir, 48<<20)
+	c.Eventually("it has another home", func() bool { return a.owner() != short })
+	require.True(t, logged(short, "could not be saved"))
+	require.Equal(t, before.Cache, a.read(via).Cache)
+	a.write(via)
+}

@@ -75,23 +75,19 @@ func (m *Mover) findUntried(ctx context.Context, id app.ID) peer.ID {
 func (m *Mover) move(ctx context.Context, id app.ID, to peer.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
-	err := m.moveIfQuiet(ctx, id, to)
-	if errors.Is(err, stack.ErrSleepCancelled) {
-		return m.shutOut(ctx, id, to)
-	}
-	return err
-}
-
-// moveIfQuiet fails with stack.ErrSleepCancelled if the stack is in use.
-func (m *Mover) moveIfQuiet(ctx context.Context, id app.ID, to peer.ID) error {
-	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
-	defer cancel()
 	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
-	if err := verb.Move(ctx, m.stacks, id, to); err != nil || !wasAskedFor {
+	if err := verb.Move(ctx, m.stacks, id, to); errors.Is(err, stack.ErrSleepCancelled) {
+		return m.shutOut(ctx, id, to)
+	} else if err != nil || !wasAskedFor {
 		return err
 	}
-	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)}) // for its workers. A failure is the new home's
+	m.wakeWorkers(ctx, id)
 	return nil
+}
+
+// wakeWorkers follows a move. A failure is the new home's.
+func (m *Mover) wakeWorkers(ctx context.Context, id app.ID) {
+	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)})
 }
 
 // shutOut is for a stack whose requests leave no gap for a move. They then start it elsewhere themselves.

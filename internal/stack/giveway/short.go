@@ -17,6 +17,8 @@ const (
 	sleepersLook = 30 * time.Second
 	// A stack's images go with it, and may make its next home short. So it leaves a node once in leaveMemory.
 	leaveMemory = 10 * time.Minute
+	// handOverTimeout only frees a move that is stuck. It allows for large images.
+	handOverTimeout = 10 * time.Minute
 )
 
 // LeaveShortDisk makes another replica the home of each stack for which this disk alone is short, until ctx ends.
@@ -31,7 +33,7 @@ func (m *Mover) LeaveShortDisk(ctx context.Context, isShort func() bool) {
 	}()
 	for wait.For(ctx, diskLook) {
 		for _, id := range m.stacks.ShortHere() {
-			go m.leaveIfShort(ctx, id, m.move)
+			go m.leaveIfShort(ctx, id, m.handOver)
 		}
 	}
 }
@@ -39,9 +41,18 @@ func (m *Mover) LeaveShortDisk(ctx context.Context, isShort func() bool) {
 func (m *Mover) moveSleepers(ctx context.Context) {
 	for _, id := range m.stacks.Held() {
 		if !m.stacks.Active(id) && ctx.Err() == nil {
-			m.leaveIfShort(ctx, id, m.moveIfQuiet)
+			m.leaveIfShort(ctx, id, m.stacks.PassTo)
 		}
 	}
+}
+
+func (m *Mover) handOver(ctx context.Context, id app.ID, to peer.ID) error {
+	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
+	err := m.stacks.HandOverFromShortDisk(ctx, id, to)
+	if err == nil && wasAskedFor {
+		m.wakeWorkers(ctx, id)
+	}
+	return err
 }
 
 func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.Context, app.ID, peer.ID) error) {
@@ -52,8 +63,10 @@ func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.C
 	if _, lately := m.leftShort.LoadOrStore(id, nil); lately {
 		return
 	}
+	moving, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
 	rest := leaveMemory
-	switch err := move(ctx, id, to); {
+	switch err := move(moving, id, to); {
 	case err == nil:
 		m.logger.Info("stack left a short disk", "stack", id, "to", to)
 	case ctx.Err() != nil || errors.Is(err, stack.ErrSleepCancelled):

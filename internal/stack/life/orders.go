@@ -3,6 +3,7 @@ package life
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -33,6 +34,8 @@ type Order struct {
 	Force Force
 	// Stop ends the parts cleanly instead of capturing them.
 	Stop bool
+	// StopIfFull sets Stop for the next try, once the images have not fitted on the disk.
+	StopIfFull bool
 	// By, if set, is when the stack must be saved and copied.
 	By time.Time
 	// HandOver keeps the stack away from then on, since its replica is to go from among the Members of that index.
@@ -98,6 +101,7 @@ func (l *Life) failSleep(err error) {
 		tried := o.tried
 		if o.tried = false; tried && o.Force == Insist && l.now.Sub(o.placed) <= insistFor {
 			o.retry = l.now.Add(retryPause)
+			o.Stop = o.Stop || o.StopIfFull && errors.Is(err, syscall.ENOSPC)
 			return false
 		}
 		return tried

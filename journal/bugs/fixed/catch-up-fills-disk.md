@@ -12,7 +12,7 @@ Admitting by size was dropped: only a walk of the diff tells its size, and the v
 
 The first version sent that question without the asker's status. The others dropped it as malformed, so the replica never made way; the new test and `rebuild_fills_disk` both showed it.
 
-**What remains.** A disk that cannot hold even one copy tries again for as long as it is a member.
+**What remains.** A disk that cannot hold even one copy tries again for as long as it is a member, [less and less often](../../design/one-short-disk.md).
 
 **Cost.** A `statfs` for each piece received. A replica that has made way has no stale data for `recover` to fall back on until its copy is in.
 

@@ -1,6 +1,6 @@
-# While a replica's disk is down to its last 96 to 288 MiB, an app's writes are archived only once it sleeps, and a large app's hours later.
+# While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later.
 
-Status: partly fixed. Rank A.
+Status: partly fixed. Rank C.
 
 **Found by** a model that listed the manual's limits. It is what the fix for [apps without history](../fixed/app-without-history-not-archived.md) left.
 
@@ -14,6 +14,8 @@ Status: partly fixed. Rank A.
 But a sleeping app overwrites nothing. So a sleep still makes a point, down to 32 MiB, and the next mount drops it first. With 62 MiB free, a database took updates through three wakes, and was archived again about six minutes later.
 
 The first such attempt was taken back: five empty commands left five more copies as "another history", which is never deleted. [A record of descent](../fixed/own-past-as-another-history.md) has cured that.
+
+**Fixed: one disk of three.** It is [outvoted](../../design/one-short-disk.md), and has no say over points. What is left is a delay that `status` reports, with every write on the cluster's disks, so it ranks as an outage.
 
 **Left.** An app that stays awake there gets no point. A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
 And with its base gone, each upload is whole. So the next point waits 8 s for each MiB of the app, or 6 hours at most, from when the last was dropped.
