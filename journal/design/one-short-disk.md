@@ -34,10 +34,11 @@ Ignoring its report is not enough: the app would then fill that disk to its last
 | The leader stops sending | It hears of a disk every 3 s, and a bulk load writes hundreds of MiB in that time |
 | The follower stops where the volume used to | With 8 GiB free a copy would be given up that might have lasted for weeks |
 | The follower stops all groups at one floor | Thousands of small apps would lose a copy for one that writes much |
-| **Below 256 MiB, each group takes half as much as it leaves** | Chosen. It needs no size, and the heaviest writer stops first |
+| **Below 256 MiB, each group takes a third as much as it leaves** | Chosen. It needs no size, and the heaviest writer stops first. What it takes lies in the log and in the volume for a while, so a half left no slack |
 
 The follower only ignores messages with entries, which Raft must bear anyway. It keeps its log and its vote, so safety rests on nothing new, and no format changes.
-Gossip may be wrong about the other two. So a follower that sees the leader's commit stand still for 300 ms takes entries again, whatever it believes.
+Gossip may be wrong about the other two. So a follower that sees the leader's commit stand still for 2 s takes entries again, whatever it believes, and 4 MiB more once commits go on.
+The first version waited 300 ms, and then took everything for 10 s. On a busy machine its test filled the disk to the last byte: a hitch of another disk looks the same, and the home went on writing at full speed.
 
 A replica's own stale data may be what keeps the disk short, after the app has deleted it. So it tries a diff once a minute, which stops at 128 MiB free. After two failures the existing rule
 [makes way](../bugs/fixed/catch-up-fills-disk.md) for a whole copy. A voter that no quorum waits for now rests between such tries as a learner does; it used to try every second.

@@ -16,8 +16,10 @@ import (
 // takes entries again once it has room, or as soon as the quorum waits for it.
 const (
 	freeReadingGap = 20 * time.Millisecond
-	// A follower that sees no commit for stalledAfter is needed, and stays so for neededFor.
-	stalledAfter, neededFor = 300 * time.Millisecond, 10 * time.Second
+	// A follower that sees no commit for stalledAfter is needed. The cause may be a mere hitch of another disk,
+	// so once commits go on it stays needed only for neededFor, and for neededBytes.
+	stalledAfter, neededFor = 2 * time.Second, 30 * time.Second
+	neededBytes             = 4 << 20
 )
 
 // freeReading is a recent figure of the disk's room, which no message waits for.
@@ -49,6 +51,7 @@ type shortage struct {
 
 	commit                 uint64
 	stalledSince, neededTo time.Time
+	neededUpToBytes        int64 // of takenBytes
 }
 
 // isLeftBehind reports whether a message is to be ignored for lack of room. The caller holds s.mu.
@@ -66,11 +69,11 @@ func (s *slot) isLeftBehind(from peer.ID, m *wire.Message) bool {
 		s.short = new(shortage)
 	}
 	short, now := s.short, s.host.opts.Scheduler.Now()
-	if short.noteCommit(m, now); now.Before(short.neededTo) {
+	if short.noteCommit(m, now); short.isNeeded(now) {
 		s.retryAt = time.Time{}
 	}
-	// Each group may take half as much as it leaves, so those that write little keep their third copy.
-	if !isShort || 2*short.takenBytes <= free || !s.isDispensable(free) {
+	// Each group may take a third as much as it leaves, so those that write little keep their third copy.
+	if !isShort || 3*short.takenBytes <= free || !s.isDispensable(free) {
 		short.fetchAt = time.Time{}
 		if isShort && !room.IsExhausted(free) { // else its writes fail by themselves
 			for _, entry := range m.Raft.GetEntries() {
@@ -99,8 +102,12 @@ func (short *shortage) noteCommit(m *wire.Message, now time.Time) {
 	case m.Commit != short.commit || short.stalledSince.IsZero():
 		short.commit, short.stalledSince = m.Commit, now
 	case now.Sub(short.stalledSince) >= stalledAfter:
-		short.neededTo = now.Add(neededFor)
+		short.neededTo, short.neededUpToBytes = now.Add(neededFor), short.takenBytes+neededBytes
 	}
+}
+
+func (short *shortage) isNeeded(now time.Time) bool {
+	return short != nil && now.Before(short.neededTo) && short.takenBytes < short.neededUpToBytes
 }
 
 // putsFetchOff lets a replica that is left behind fetch only now and then.
@@ -118,7 +125,7 @@ func (short *shortage) putsFetchOff(now time.Time) bool {
 // The caller holds s.mu.
 func (s *slot) isDispensable(freeBytes int64) bool {
 	opts := &s.host.opts
-	if opts.Outvoted == nil || s.short != nil && opts.Scheduler.Now().Before(s.short.neededTo) {
+	if opts.Outvoted == nil || s.short.isNeeded(opts.Scheduler.Now()) {
 		return false
 	}
 	members := s.lastMembers

@@ -48,3 +48,22 @@ func TestAFollowerThatWasLeftBehindTakesWhatItsQuorumWaitsFor(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestAHitchOfAnotherNodeDoesNotLetAShortDiskFill(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		g := leaveThirdBehind(c)
+		defer g.Close()
+		c.isolate(2, true)
+		_, _, err := g.Propose([]byte("needed")).Wait(c.ctx())
+		require.NoError(t, err)
+		c.isolate(2, false)
+		time.Sleep(3 * time.Second)
+		for range 12 {
+			_, _, err := g.Propose(bytes.Repeat([]byte("x"), 1<<20)).Wait(c.ctx())
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second)
+		require.Len(t, c.host(1).Lagging(testGroup), 1)
+	})
+}
