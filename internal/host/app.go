@@ -28,6 +28,7 @@ type appPart struct {
 	predecessor <-chan struct{}
 	// workersBegan is when a boot's workers were let start, which may be long after it was ready.
 	workersBegan time.Time
+	wishes       wishes // as NextWake last found them
 }
 
 func (a *appPart) init(in *Instance) *part {

@@ -54,11 +54,11 @@ func (in *Instance) Busy(ctx context.Context) string {
 	if reason := cmp.Or(judge(samples, cpus), busyInTransfer(running)); reason != "" {
 		return reason
 	}
-	if reason := in.agenda(ctx, running).busy(); reason != "" || !hasWorkers {
+	if reason := in.web.agenda(ctx, running).busy(); reason != "" || !hasWorkers {
 		return reason
 	}
 	wait.For(ctx, secondLook) // if ctx has ended, the read fails and says so
-	return in.agenda(ctx, running).busy()
+	return in.web.agenda(ctx, running).busy()
 }
 
 // Blockages lists the uninterruptible waits of the parts' threads.

@@ -57,7 +57,6 @@ type Instance struct {
 	guests    *guest.List           // which rule out a freeze
 	thawed    chan struct{}         // not nil while frozen; closed by Thaw
 	traffic   traffic
-	wishes    wishes // as NextWake last found them
 }
 
 // Start makes the instance of a stack for one epoch. It does not block, and

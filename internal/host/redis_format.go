@@ -46,7 +46,7 @@ func (h *Host) keepsKeys(sealed Sealed) (bool, error) {
 func (c *redisPart) checkRestartKeepsKeys(ctx context.Context, p *process) error {
 	var format string
 	_, err := p.converse(ctx, func(conn net.Conn) (err error) {
-		format, err = service.AskRedisFormat(conn, c.in.readerPassword())
+		format, err = service.AskRedisFormat(conn, c.readerPassword())
 		return err
 	})
 	if err == nil {

@@ -38,7 +38,7 @@ func (c *redisPart) beforeFreeze(ctx context.Context) {
 	}
 	var seconds int
 	dial := func(ctx context.Context) (net.Conn, error) { return p.net.box.Probe(ctx, p.Port) }
-	_ = c.in.cacheAccess(dial).Use(ctx, func(cache *redis.Client) error { // the app may have barred that
+	_ = c.access(dial).Use(ctx, func(cache *redis.Client) error { // the app may have barred that
 		return changeIdleTimeout(ctx, cache, func(set int) int {
 			if seconds = set % liftSeconds; seconds == 0 {
 				return set
@@ -64,7 +64,7 @@ func (c *redisPart) restoreIdleTimeout(p *process) {
 	seconds, _ := strconv.Atoi(p.note(liftNote))
 	for seconds > 0 && wait.For(ctx, time.Duration(seconds)*time.Second) && c.in.lockAwake(ctx) == nil {
 		c.in.mu.Unlock()
-		if c.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
+		if c.access(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
 			return changeIdleTimeout(ctx, cache, func(set int) int { return set % liftSeconds })
 		}) == nil {
 			return

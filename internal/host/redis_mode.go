@@ -67,7 +67,7 @@ func (c *redisPart) keepVolatile(why error) bool {
 }
 
 func (c *redisPart) programFor(was, durable bool) program {
-	programs, password := c.in.host.opts.Programs, c.in.readerPassword()
+	programs, password := c.in.host.opts.Programs, c.readerPassword()
 	p := program{source: string(app.Cache), volume: app.Cache, durable: durable}
 	switch {
 	case was && durable:

@@ -39,7 +39,7 @@ func (c *redisPart) boundReplay(p *process) {
 	defer cancel()
 	debt := p.firstDebt()
 	for wait.For(ctx, replayStep) {
-		err := c.in.cacheAccess(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
+		err := c.access(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
 			return p.followDebt(ctx, &debt, cache.WithTimeout(-1)) // one command can keep it busy for long
 		})
 		if ctx.Err() == nil { // Redis's own rewrites remain

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net"
 	"os"
 	"path"
 	"slices"
@@ -17,10 +16,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/damage"
-	"tidewell/internal/host/cacheconn"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/sandbox"
-	"tidewell/internal/host/service"
 )
 
 const (
@@ -45,83 +42,49 @@ type agenda struct {
 	wishesRead bool
 }
 
-func (in *Instance) agenda(ctx context.Context, running map[app.Part]*process) (a agenda) {
-	a = in.queuedWork(ctx, running) // first, as a job that ends during that read may leave a wish
+func (a *appPart) agenda(ctx context.Context, running map[app.Part]*process) (found agenda) {
+	found = a.queuedWork(ctx, running) // first, as a job that ends during that read may leave a wish
 	if proc := running[app.Web]; proc != nil {
-		a.addWishes(proc)
-		in.mu.Lock()
-		a.job = cmp.Or(in.release.WhyAwake(), a.job)
-		in.mu.Unlock()
+		found.addWishes(proc)
+		a.in.mu.Lock()
+		found.job = cmp.Or(a.in.release.WhyAwake(), found.job)
+		a.in.mu.Unlock()
 	}
-	return a
+	return found
 }
 
-func (in *Instance) queuedWork(ctx context.Context, running map[app.Part]*process) (a agenda) {
-	in.mu.Lock()
-	workers, since := len(in.release.Workers), in.parts[app.Web].status.Ready
-	sleepsAnyway := in.release.SleepAnyway
-	zone := cmp.Or(in.release.Env["TZ"], in.release.ImageEnv["TZ"])
-	if began := in.web.workersBegan; began.After(since) {
+func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process) (found agenda) {
+	a.in.mu.Lock()
+	workers, since := len(a.in.release.Workers), a.status.Ready
+	sleepsAnyway := a.in.release.SleepAnyway
+	zone := cmp.Or(a.in.release.Env["TZ"], a.in.release.ImageEnv["TZ"])
+	if began := a.workersBegan; began.After(since) {
 		since = began
 	}
-	in.mu.Unlock()
+	a.in.mu.Unlock()
 	if workers == 0 || running[app.Cache] == nil && running[app.Web] == nil {
-		return a
+		return found
 	}
 	takers := queues.Workers{Count: workers, Since: since, Zone: zone, PortOwners: func() map[int][]int { return nil }}
 	if web := running[app.Web]; web != nil {
 		takers.PortOwners, takers.ServerPort = web.cell.PortOwners, web.Port
 	}
-	outlook, err := in.readQueues(ctx, takers)
-	if a.job = outlook.Running; err != nil { // what was not read may be a job
-		a.job = "the job queues could not be read in full: " + err.Error()
+	outlook, err := a.in.cache.readQueues(ctx, takers)
+	if found.job = outlook.Running; err != nil { // what was not read may be a job
+		found.job = "the job queues could not be read in full: " + err.Error()
 	}
-	unfinished := slices.DeleteFunc(in.Workers(), func(w app.WorkerStatus) bool { return w.State == "finished" })
+	unfinished := slices.DeleteFunc(a.in.Workers(), func(w app.WorkerStatus) bool { return w.State == "finished" })
 	if len(unfinished) > outlook.Takers {
 		outlook.Unforeseen = "the node cannot tell when a worker's jobs are due"
 	}
 	if outlook.Unforeseen != "" && len(unfinished) > 0 && !sleepsAnyway {
-		a.job = cmp.Or(a.job, outlook.Unforeseen+": "+app.SleepAnywayAdvice)
+		found.job = cmp.Or(found.job, outlook.Unforeseen+": "+app.SleepAnywayAdvice)
 	}
 	if !outlook.Next.IsZero() {
-		a.wakes = append(a.wakes, outlook.Next)
+		found.wakes = append(found.wakes, outlook.Next)
 	}
-	return a
+	return found
 }
-
-func (in *Instance) readQueues(ctx context.Context, workers queues.Workers) (queues.Outlook, error) {
-	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
-	defer cancel()
-	dial, err := in.cacheDialer(ctx) // a worker that is at its job says nothing to it
-	if err != nil {
-		return queues.Outlook{}, err
-	}
-	return queues.Read(ctx, dial, service.RedisReader, in.readerPassword(), workers)
-}
-
-// CountJobs returns how many the cache's queues hold.
-func (in *Instance) CountJobs(ctx context.Context) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
-	defer cancel()
-	dial, err := in.cacheDialer(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return queues.Count(ctx, dial, service.RedisReader, in.readerPassword())
-}
-
-// cacheDialer wakes the cache.
-func (in *Instance) cacheDialer(ctx context.Context) (func(context.Context) (net.Conn, error), error) {
-	cache, err := in.ensure(ctx, app.Cache)
-	return func(ctx context.Context) (net.Conn, error) { return cache.net.box.Dial(ctx, cache.Port) }, err
-}
-
-func (in *Instance) cacheAccess(dial cacheconn.Dial) cacheconn.Access {
-	return cacheconn.Access{Dial: dial, User: service.RedisReader, Password: in.readerPassword()}
-}
-
-// readerPassword is the same on every node that may wake the cache. An ID has a random part, and the app is not told it.
-func (in *Instance) readerPassword() string { return string(in.spec.ID) }
 
 func (a *agenda) addWishes(proc *process) {
 	scratch, err := proc.cell.OpenDir(sandbox.TempDir)
@@ -150,7 +113,7 @@ func (a *agenda) addWishes(proc *process) {
 		named, ok := parseMoment(text)
 		at := named
 		if holds {
-			at = proc.in.holdEnd(named)
+			at = proc.in.web.holdEnd(named)
 		}
 		switch {
 		case a.missed(err):
@@ -158,7 +121,7 @@ func (a *agenda) addWishes(proc *process) {
 			a.held = "the app is writing " + path.Join(sandbox.TempDir, file)
 		case !ok:
 			proc.in.log.Printf("%q is ignored: write a Unix time in seconds, or one such as 2030-01-31T12:00:00Z", path.Join(sandbox.TempDir, file))
-		case holds && time.Until(at) <= 0, proc.in.hadTimeSince(at):
+		case holds && time.Until(at) <= 0, proc.in.web.hadTimeSince(at):
 		case holds:
 			if len(a.holds) < maxHolds {
 				a.holds[named.UnixMilli()] = time.Until(at)
@@ -207,9 +170,9 @@ func (a agenda) busy() string {
 // answer for the last sleep, or zero. That stands until the app has taken it back or has been awake for it.
 func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	web := in.Parts()[app.Web] // first, as the wishes of an app that comes up later are not read
-	a, soon := in.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
+	a, soon := in.web.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
 	in.mu.Lock()
-	in.wishes = a.wishes
+	in.web.wishes = a.wishes
 	runsUnasked, staysAwake := in.release.RunsUnasked(), in.release.StaysAwake()
 	in.mu.Unlock()
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
@@ -218,7 +181,7 @@ func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	if staysAwake && !web.Ready.IsZero() { // it has just crashed, if it does not run
 		a.wakes = append(a.wakes, soon)
 	}
-	if !earlier.IsZero() && in.wakeStands(earlier, web, a.wishesRead) {
+	if !earlier.IsZero() && in.web.wakeStands(earlier, web, a.wishesRead) {
 		a.wakes = append(a.wakes, earlier)
 	}
 	if missed := !earlier.IsZero() && time.Until(earlier) <= 0; web.Failure != "" && (missed || runsUnasked) {
@@ -236,23 +199,23 @@ func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 }
 
 // wakeStands reports whether the app may still want the wake that its last seal names.
-func (in *Instance) wakeStands(at time.Time, web PartStatus, wishesRead bool) bool {
-	hasRun := web.State == app.Awake && in.hadTimeSince(web.Ready)
+func (a *appPart) wakeStands(at time.Time, web PartStatus, wishesRead bool) bool {
+	hasRun := web.State == app.Awake && a.hadTimeSince(web.Ready)
 	switch {
 	case time.Until(at) > 0:
-		stopping := in.spec.Renewing != nil && in.spec.Renewing()                             // it may have been woken only for that
-		hadFile := at.Sub(time.UnixMilli(in.spec.Sealed.WishedWakeMilli)).Abs() < time.Second // so it needs no time to ask again
+		stopping := a.in.spec.Renewing != nil && a.in.spec.Renewing()                           // it may have been woken only for that
+		hadFile := at.Sub(time.UnixMilli(a.in.spec.Sealed.WishedWakeMilli)).Abs() < time.Second // so it needs no time to ask again
 		hasSpoken := hasRun || hadFile && web.State == app.Awake
 		return !hasSpoken || web.Origin != FromImage || !wishesRead || stopping
 	case web.State == app.Stopped && !web.Asked.IsZero(): // it has failed, and is not woken again so soon
 		return false
 	}
-	return !hasRun || !in.hadTimeSince(at)
+	return !hasRun || !a.hadTimeSince(at)
 }
 
 // hadTimeSince reports whether an app that was awake from then on has had its chance to act.
-func (in *Instance) hadTimeSince(then time.Time) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return time.Since(then) >= min(cmp.Or(in.release.Idle, app.DefaultIdle), shortestSleep)
+func (a *appPart) hadTimeSince(then time.Time) bool {
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	return time.Since(then) >= min(cmp.Or(a.in.release.Idle, app.DefaultIdle), shortestSleep)
 }

@@ -4,11 +4,11 @@ import "time"
 
 // holdEnd returns when a hold ends that names the given time. One that a sleep has interrupted
 // gets after the wake what it had left, since its work was frozen.
-func (in *Instance) holdEnd(named time.Time) time.Time {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	web := in.web.status
-	if left, interrupted := in.spec.Sealed.Holds[named.UnixMilli()]; interrupted && web.Origin == FromImage {
+func (a *appPart) holdEnd(named time.Time) time.Time {
+	a.in.mu.Lock()
+	defer a.in.mu.Unlock()
+	web := a.status
+	if left, interrupted := a.in.spec.Sealed.Holds[named.UnixMilli()]; interrupted && web.Origin == FromImage {
 		return web.Ready.Add(left)
 	}
 	return named
@@ -21,9 +21,9 @@ type wishes struct {
 }
 
 // wishesToSeal returns what NextWake has found, or what the app's image had if it has not run. The caller holds mu.
-func (in *Instance) wishesToSeal() wishes {
-	if in.web.sealed.HasProcess() {
-		return wishes{in.spec.Sealed.Holds, in.spec.Sealed.WishedWakeMilli}
+func (a *appPart) wishesToSeal() wishes {
+	if a.sealed.HasProcess() {
+		return wishes{a.in.spec.Sealed.Holds, a.in.spec.Sealed.WishedWakeMilli}
 	}
-	return in.wishes
+	return a.wishes
 }
