@@ -17,12 +17,12 @@ Several instances of an app, renewing one part alone and usage would each have a
 
 | Counted in the files at the top of `internal/host`, without tests | Before | After |
 |---|---|---|
-| Methods of `Instance` | 184 | 74 |
+| Methods of `Instance` | 184 | 64, and 8 that it gains from `Deployer` and `Keeper` |
 | Files that have one | 39 | 19 |
 | Comparisons with a part's name | 62 | 6, of which four are about images on disk |
 | Uses of `isOfApp`, which is one of those six | | 8 |
-| Mentions of `app.Web` | 103 | 28 |
-| Lines | 8,382 | 7,720, and 1,658 in `backup`, `deploy`, `guest` and `footprint` |
+| Mentions of `app.Web` | 103 | 27 |
+| Lines | 8,382 | 7,742, and 1,658 in `backup`, `deploy`, `guest` and `footprint` |
 
 So the whole is about 1,000 lines longer. Those are the interfaces, their comments, the adapters and the phases.
 
