@@ -25,6 +25,9 @@ type Dump struct {
 // UsualSearchPath is the key in SearchPaths of the path that the app had in the trial. The app that is restored to may have another.
 const UsualSearchPath = "usual"
 
+// GivenSearchPath is the key of one that the user has typed in its place, whose schemas must all exist.
+const GivenSearchPath = "given"
+
 // CheckSearchPaths refuses more paths than a restore could be given.
 func CheckSearchPaths(paths map[string]string) error {
 	if text, _ := json.Marshal(paths); len(text) > maxSearchPathsBytes { // a map of strings cannot fail

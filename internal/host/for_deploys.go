@@ -13,7 +13,7 @@ import (
 
 func (in *Instance) newDeployer() *deploy.Deployer {
 	return deploy.New(deploy.Stack{
-		App: &in.web, Cache: &in.cache, Admit: in.admitGuest, AdmitAsIs: in.addGuest, Lifetime: in.ctx, LastServer: in.spec.LastServer,
+		App: &in.web, Cache: &in.cache, Admit: in.admitGuest, AdmitAsIs: in.addGuest, Lifetime: in.ctx, Servers: in.spec.Servers,
 	})
 }
 

@@ -27,8 +27,8 @@ type Spec struct {
 	BundleDir string
 	// FindBundle stands in for an empty BundleDir, and is not called until the app starts. It may be nil.
 	FindBundle func(context.Context) (dir string, err error)
-	// LastServer returns the bundle of the latest release that was no site. It may be nil.
-	LastServer func() (bundle string)
+	// Servers returns the bundles of the kept releases that are no sites. It may be nil.
+	Servers func() (bundles []string)
 	// Sealed names the images that may be used. Leave out those that are spent.
 	Sealed Sealed
 	// Likely lists the parts to rebuild at once, before anything asks for them.

@@ -22,6 +22,7 @@ A candidate that fails a page is compared with the current release, and a site w
 
 - Comparing with no site at all would let a server that turns every visitor away replace a live site.
 - Booting the last server for comparison is exact, but runs old code on a database that the owner may have migrated behind that very page.
-- **Chosen:** a site sets no bar for a 404 at a health path, nor for the files of the last release that was a server. All else is compared as before.
+- The first fix let a 404 at a health path pass, and the very files of the last server. A tester (a model) found that a fresh checkout of the same commit has other file times, and that the new rule on 403 barred a rollback to a release with an access check.
+- **Chosen:** after a site, files that have been live pass, and other files need only not crash if the app has had a server. Files that have been live may also answer 403.
 
 **Tests.** `TestDeploysThatMeetOtherVerbs` in `test/e2e`, and `TestAClockThatWasAheadBarsNoDeploy`.

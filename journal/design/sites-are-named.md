@@ -14,7 +14,7 @@ Topic: Data and ownership. Only a known builder's output, a named folder or a fo
 
 **Decision.** The list is deleted, and a doubt is refused with the line to add. The price is one line for each hand-written site with a script, or with an unknown builder. A refusal changes nothing, so a live site stays.
 
-A script beside a known builder is no longer read either. `server.js` starts, as npm would start it. Otherwise the app stays what it is, and a new one whose `main` exists is asked. One check by name remains, for PHP and its like in the folders that builders copy. A Node server that lies in Vite's `public` is now published, as Vite means that folder to be.
+A script beside a known builder is no longer read either. `server.js` starts, as npm would start it. Otherwise the app stays what it is, and a new one that names a `main` is asked. One check by name remains, for PHP and its like in the folders that builders copy. A Node server that lies in Vite's `public` is now published, as Vite means that folder to be.
 
 **Ignored files.** `git ls-files --ignored` runs in the folder and in each nested repository. A folder with no repository, or within one that ignores all of it, borrows an empty one, so its own ignore files still count. A site's folder that is ignored whole is taken for a local build's output. A front page that is ignored by itself is refused, since leaving it out would replace a site by a broken one.
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -54,6 +55,12 @@ func aMaintenancePageBarsNoWayBack(t *testing.T, c *harness.Cluster, name string
 	c.Deploy(name, page)
 	c.Tidewell("rollback", name)
 	require.Equal(t, "app", c.Get(c.Nodes[0], name, "/").Body)
+
+	c.Deploy(name, page)
+	c.Deploy(name, server("403"))
+	c.Deploy(name, server("200"))
+	c.Tidewell("rollback", name)
+	require.Equal(t, http.StatusForbidden, c.Get(c.Nodes[0], name, "/").Status)
 
 	c.Deploy(name, page, "--health-path", "/up")
 	c.Deploy(name, server("200"))

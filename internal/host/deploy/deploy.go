@@ -24,8 +24,8 @@ type Stack struct {
 	Admit, AdmitAsIs func(context.Context) (*guest.Guest, error)
 	// Lifetime ends when the instance is killed.
 	Lifetime context.Context
-	// LastServer returns the bundle of the latest release that was no site. It may be nil.
-	LastServer func() (bundle string)
+	// Servers returns the bundles of the kept releases that are no sites. It may be nil.
+	Servers func() (bundles []string)
 }
 
 // App is the part that has versions.

@@ -52,10 +52,11 @@ func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Wr
 			fmt.Fprintf(out, "GET %s for %s ended at status %d, which shows only that the app answers.\n", healthPath, c.stack.App.HostName(), status)
 		}
 	}
-	if !inDoubt || c.release.Version == 1 || c.isWayBackFrom(current, status) {
+	enough := c.enoughAfter(current, status)
+	if !inDoubt || c.release.Version == 1 || enough == service.Crashes {
 		return nil
 	}
-	grade, objection := c.grade(ctx)
+	grade, objection := c.grade(ctx, enough)
 	if c.version.IsFenced() {
 		return ErrHasFiles
 	} else if objection == nil {
@@ -66,23 +67,34 @@ func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Wr
 	least, err := c.gradeCurrent(ctx, current, server)
 	if err != nil {
 		return err
-	} else if least > grade {
+	} else if least = min(least, enough); least > grade {
 		server.HTTPProbe = service.GradeProbe(c.stack.App.HostName(), healthPath, least, &grade)
 	}
 	return c.start(ctx, server, out)
 }
 
-// isWayBackFrom reports whether the current release is a site, such as a maintenance page, that sets no bar for the candidate.
-// A site need not have a server's health path, and the server that it stood in for has been live before.
-func (c *Candidate) isWayBackFrom(current app.Release, status int) bool {
-	lacksHealthPath := c.release.HealthPath != "" && status == http.StatusNotFound
-	lastServer := c.stack.LastServer
-	return current.Static != "" && (lacksHealthPath || lastServer != nil && lastServer() == c.release.Bundle)
+// enoughAfter returns the grade that passes however well the current release does. No way back may be barred:
+// a site after a server may be its maintenance page, and files that have been live may mean their 403.
+func (c *Candidate) enoughAfter(current app.Release, status int) service.Grade {
+	var servers []string
+	if c.stack.Servers != nil {
+		servers = c.stack.Servers()
+	}
+	wasLive, afterSite := slices.Contains(servers, c.release.Bundle), current.Static != ""
+	switch {
+	case afterSite && wasLive:
+		return service.Crashes
+	case afterSite && (len(servers) > 0 || c.release.HealthPath != "" && status == http.StatusNotFound):
+		return service.TurnsAway
+	case wasLive && c.release.Bundle != current.Bundle:
+		return service.Forbids
+	}
+	return service.Serves
 }
 
 // grade asks the process that the candidate has started.
-func (c *Candidate) grade(ctx context.Context) (grade service.Grade, objection error) {
-	_, objection = c.version.Probe(ctx, service.GradeProbe(c.stack.App.HostName(), c.release.HealthPath, service.Serves, &grade))
+func (c *Candidate) grade(ctx context.Context, enough service.Grade) (grade service.Grade, objection error) {
+	_, objection = c.version.Probe(ctx, service.GradeProbe(c.stack.App.HostName(), c.release.HealthPath, enough, &grade))
 	return grade, objection
 }
 
@@ -102,7 +114,7 @@ func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, serve
 	if err = c.start(ctx, earlier, nil); errors.Is(err, ErrHasFiles) {
 		return 0, err
 	} else if err == nil {
-		grade, _ = c.grade(ctx)
+		grade, _ = c.grade(ctx, service.Serves)
 	}
 	return grade, nil
 }

@@ -73,7 +73,9 @@ func pathKey(statement string) string {
 
 func (l *Loader) pathFor(statement string) (path string, ok bool) {
 	if path, ok = l.paths[pathKey(statement)]; !ok && unspelledEquality.MatchString(statement) {
-		path, ok = l.paths[app.UsualSearchPath]
+		if path, ok = l.paths[app.UsualSearchPath]; !ok {
+			path, ok = l.paths[app.GivenSearchPath]
+		}
 	}
 	return path, ok
 }

@@ -20,7 +20,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		ID: e.ID, Release: release, BundleDir: bundleDir, Sealed: e.Before.Sealed, Likely: e.Likely,
 		Renewing: e.stopsToSleep, Spend: e.spend, Sync: e.flushVolume, Witness: &e.mounts[app.Web].witness,
 		FindBundle: func(ctx context.Context) (string, error) { return e.node.BundleDir(ctx, release) },
-		LastServer: e.lastServer,
+		Servers:    e.servers,
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {
 			return e.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
@@ -41,13 +41,13 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 	}
 }
 
-func (e *Epoch) lastServer() (bundle string) {
+func (e *Epoch) servers() (bundles []string) {
 	for _, release := range e.State().Releases {
 		if release.Static == "" {
-			bundle = release.Bundle
+			bundles = append(bundles, release.Bundle)
 		}
 	}
-	return bundle
+	return bundles
 }
 
 func (e *Epoch) lacksDatabase() bool {

@@ -59,6 +59,12 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if len(project.debugFlags) > 0 {
+		current, _, err := currentRelease(ctx, api, v.App.Name)
+		if err := cmp.Or(err, checkDebugFlags(project.debugFlags, current)); err != nil {
+			return err
+		}
+	}
 	if v.Image != "" {
 		change.Note = "deploy " + v.Image
 		err = v.sendImage(ctx, api, v.Image, project, &change)

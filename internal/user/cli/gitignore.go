@@ -19,7 +19,11 @@ import (
 
 // leaveOutIgnored keeps what git ignores from a folder that is published as it was written.
 func leaveOutIgnored(ctx context.Context, found *detect.App, folder string, exclude []string) error {
-	if found.Site == "" {
+	sites := found.Plan.Publish // where a builder writes, there may be files by hand too
+	if found.Site != "" {
+		sites = []string{found.Site}
+	}
+	if sites = slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !exists(filepath.Join(folder, site)) }); len(sites) == 0 {
 		return nil
 	}
 	uploaded := func() fs.FS {
@@ -31,16 +35,19 @@ func leaveOutIgnored(ctx context.Context, found *detect.App, folder string, excl
 	if err != nil {
 		return fmt.Errorf("ask git which files of the site it ignores: %w", err)
 	}
-	site, _ := filepath.Rel(behindLinks(folder), behindLinks(filepath.Join(folder, found.Site)))
-	isAbove := func(name string) bool {
-		return app.Within(found.Site, name) || app.Within(filepath.ToSlash(site), name)
+	var published []string
+	for _, site := range sites {
+		isAbove := func(name string) bool { return app.Within(site, name) || app.Within(placeIn(folder, site), name) }
+		if !slices.ContainsFunc(ignored, isAbove) { // a folder that is ignored whole is a builder's output
+			published = reachedFrom(folder, site, published)
+		}
 	}
-	if slices.ContainsFunc(ignored, isAbove) { // a folder that is ignored whole is a builder's output
+	if len(published) == 0 {
 		return nil
 	}
 	var lost []string
 	for _, name := range ignored {
-		isInput := isBuilt && found.Site != "." && !app.Within(name, found.Site)
+		isInput := isBuilt && !slices.ContainsFunc(published, func(top string) bool { return top == "." || app.Within(name, top) || app.Within(top, name) })
 		if _, err := fs.Stat(before, name); err == nil && !isInput && !app.IsHiddenInSite(name) {
 			found.Exclude, lost = append(found.Exclude, exactly(name)), append(lost, name)
 		}
@@ -54,6 +61,27 @@ func leaveOutIgnored(ctx context.Context, found *detect.App, folder string, excl
 		fmt.Fprintf(os.Stderr, "Leaving out what git ignores (%d in all): %q. A line such as !/%s in .tidewellignore publishes one.\n", len(lost), lost[:min(len(lost), 10)], lost[0])
 	}
 	return nil
+}
+
+// placeIn returns where within folder a name leads, which is no local path if it leads elsewhere.
+func placeIn(folder, name string) string {
+	place, _ := filepath.Rel(behindLinks(folder), behindLinks(filepath.Join(folder, name)))
+	return filepath.ToSlash(place)
+}
+
+// reachedFrom adds the place of top, and of all that its links lead to within folder.
+func reachedFrom(folder, top string, reached []string) []string {
+	if top = placeIn(folder, top); !filepath.IsLocal(top) || slices.Contains(reached, top) {
+		return reached
+	}
+	reached = append(reached, top)
+	_ = fs.WalkDir(os.DirFS(folder), top, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() == fs.ModeSymlink {
+			reached = reachedFrom(folder, name, reached)
+		}
+		return nil // the upload meets the same error
+	})
+	return reached
 }
 
 // ignoredByGit returns the files and whole folders that git ignores, also within nested repositories.

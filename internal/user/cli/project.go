@@ -27,6 +27,8 @@ type project struct {
 	dotenv, configEnv map[string]string
 	// dotenvText is what was read of .env or of --env-file.
 	dotenvText []byte
+	// debugFlags are on there, and have no other value.
+	debugFlags []string
 
 	commands procfile.Procfile
 	config   procfile.Config
@@ -65,13 +67,14 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 	onPurpose := map[string]string{}
 	maps.Copy(onPurpose, file.Env)
 	maps.Copy(onPurpose, assigned)
+	debugFlags := takeDebugFlags(dotenv, onPurpose)
 	maps.Copy(config.Env, turnOffDevelopment(dotenv, onPurpose, cmp.Or(envFile, ".env")))
 	maps.Copy(config.Env, file.Env)
 	maps.Copy(config.Env, dotenv)
 	if envFile != "" {
 		dotenv = nil
 	}
-	return project{commands: commands, config: config, dotenv: dotenv, dotenvText: dotenvText, configEnv: file.Env, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
+	return project{commands: commands, config: config, dotenv: dotenv, dotenvText: dotenvText, debugFlags: debugFlags, configEnv: file.Env, assigned: assigned, persist: listFolders(file.Persist, flags.Persist), scratch: listFolders(file.Scratch, flags.Scratch)}, nil
 }
 
 func readOptional[T any](folder, name string, parse func([]byte) (T, error)) (parsed T, err error) {

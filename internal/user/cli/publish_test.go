@@ -25,11 +25,16 @@ func inNewFolder(t *testing.T, script string) {
 }
 
 func uploadedOfSite(t *testing.T, folder, static, envFile string) (names []string, _ error) {
+	return uploadedAfter(t, app.Release{}, folder, detect.Given{Static: static}, envFile)
+}
+
+func uploadedAfter(t *testing.T, current app.Release, folder string, given detect.Given, envFile string) (names []string, _ error) {
 	p, err := readProject(t.Context(), folder, envFile, procfile.Config{}, nil)
 	require.NoError(t, err)
-	found, err := detect.Folder(folder, detect.Given{Static: static, Exclude: p.config.Exclude})
+	given.Exclude = p.config.Exclude
+	found, err := detect.Folder(folder, given)
 	require.NoError(t, err)
-	exclude, err := trimSite(t.Context(), &found, folder, envFile, p)
+	exclude, err := trimSite(t.Context(), &found, folder, envFile, p, current)
 	files, _ := bundle.Without(bundle.DirFS(folder), slices.Concat(found.Exclude, exclude))
 	require.NoError(t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !app.IsHiddenInSite(name) {
@@ -77,12 +82,40 @@ func TestNoNameForAFileOfVariablesPublishesIt(t *testing.T) {
 	assert.Equal(t, []string{"index.html"}, names)
 }
 
+func TestAnEarlierDeploysFileOfVariablesIsNotPublished(t *testing.T) {
+	inNewFolder(t, `touch index.html; printf 'NEW=1\r\nKEY=secret\r\n' >prod.txt; echo KEY=sample >sample.txt`)
+	names, err := uploadedAfter(t, app.Release{Env: map[string]string{"KEY": "secret"}}, ".", detect.Given{Static: "."}, "")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"index.html", "sample.txt"}, names)
+}
+
+func TestABuildKeepsOnlyTheIgnoredFilesThatItsSiteDoesNotReach(t *testing.T) {
+	inNewFolder(t, `mkdir web a b; touch web/index.html web/k.sql a/k.sql b/k.sql input.sql; echo '*.sql' >.gitignore; ln -s web public; ln -s ../a web/a; ln -s ../b a/b`)
+	names, err := uploadedAfter(t, app.Release{}, ".", detect.Given{Static: "public", Build: "true"}, "")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"a/b", "input.sql", "public", "web/a", "web/index.html"}, names)
+}
+
+func TestADebugFlagIsAskedAboutOnce(t *testing.T) {
+	inNewFolder(t, `echo DJANGO_DEBUG=True >.env`)
+	p, err := readProject(t.Context(), ".", "", procfile.Config{}, nil)
+	require.NoError(t, err)
+	assert.Empty(t, p.config.Env)
+	after := func(value string, fromFile bool) error {
+		return checkDebugFlags(p.debugFlags, app.Release{Env: map[string]string{"DJANGO_DEBUG": value}, EnvFromFile: map[string]bool{"DJANGO_DEBUG": fromFile}})
+	}
+	assert.ErrorContains(t, checkDebugFlags(p.debugFlags, app.Release{}), "-e DJANGO_DEBUG=False")
+	assert.Error(t, after("True", true))
+	assert.NoError(t, after("True", false))
+	assert.NoError(t, after("False", true))
+}
+
 func TestDevelopmentIsTurnedOnOnlyOnPurpose(t *testing.T) {
 	inNewFolder(t, `printf 'NODE_ENV=development\nRAILS_ENV=test\nRACK_ENV=staging\nAPP_ENV=dev\nFLASK_DEBUG=1\nDEBUG=True\nGIN_MODE=debug\nDJANGO_SETTINGS_MODULE=s.settings.dev\n' >.env; printf '[env]\nAPP_ENV="development"' >tidewell.toml`)
 	for _, envFile := range []string{"", ".env"} {
 		p, err := readProject(t.Context(), ".", envFile, procfile.Config{}, []string{"DEBUG=1"})
 		require.NoError(t, err)
-		assert.Equal(t, map[string]string{"NODE_ENV": "production", "RAILS_ENV": "production", "RACK_ENV": "staging", "APP_ENV": "development", "FLASK_DEBUG": "", "GIN_MODE": "release"}, p.config.Env)
+		assert.Equal(t, map[string]string{"NODE_ENV": "production", "RAILS_ENV": "production", "RACK_ENV": "staging", "APP_ENV": "development", "FLASK_DEBUG": "0", "GIN_MODE": "release"}, p.config.Env)
 	}
 }
 

@@ -16,11 +16,12 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/user/detect"
+	"tidewell/internal/user/procfile"
 )
 
 // trimSite leaves out what a site must not publish, and refuses a doubtful one. It returns the project's patterns with those that nothing may undo.
-func trimSite(ctx context.Context, found *detect.App, folder, envFile string, p project) ([]string, error) {
-	exclude := slices.Concat(p.config.Exclude, hideVariables(ctx, found, folder, envFile, p))
+func trimSite(ctx context.Context, found *detect.App, folder, envFile string, p project, current app.Release) ([]string, error) {
+	exclude := slices.Concat(p.config.Exclude, hideVariables(ctx, found, folder, envFile, p, current))
 	if err := leaveOutIgnored(ctx, found, folder, exclude); err != nil {
 		return nil, err
 	}
@@ -32,7 +33,7 @@ func trimSite(ctx context.Context, found *detect.App, folder, envFile string, p 
 }
 
 // hideVariables returns patterns for the files of variables, and names those that a visitor might look for. A build gets the ones that its tools read.
-func hideVariables(ctx context.Context, found *detect.App, folder, envFile string, p project) (hidden []string) {
+func hideVariables(ctx context.Context, found *detect.App, folder, envFile string, p project, current app.Release) (hidden []string) {
 	exclude := p.config.Exclude
 	uploaded, _ := bundle.Without(bundle.DirFS(folder), slices.Concat(found.Exclude, exclude)) // the upload meets the same error
 	forTools, _ := fs.Glob(uploaded, ".env.*")
@@ -40,7 +41,7 @@ func hideVariables(ctx context.Context, found *detect.App, folder, envFile strin
 		forTools = nil
 	}
 	found.RemoveOnceBuilt(forTools)
-	others := slices.Concat(textsNamedEnv(uploaded), copiesOf(uploaded, p.dotenvText), sameInClone(ctx, folder, envFile))
+	others := slices.Concat(textsNamedEnv(uploaded), copiesOf(uploaded, p.dotenvText), sourcesOf(uploaded, current), sameInClone(ctx, folder, envFile))
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(variableFiles(folder, envFile), behindLinksIn(folder, others)...)))) {
 		if !slices.Contains(forTools, name) {
 			hidden = append(hidden, exactly(name))
@@ -60,6 +61,27 @@ func copiesOf(files fs.FS, text []byte) (names []string) {
 	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
 		if info, err := fs.Stat(files, name); err == nil && info.Mode().IsRegular() && info.Size() == int64(len(text)) {
 			if own, _ := fs.ReadFile(files, name); bytes.Equal(own, text) {
+				names = append(names, name)
+			}
+		}
+		return nil
+	})
+	return names
+}
+
+// sourcesOf finds the files that an earlier deploy may have read variables from, by one that the app still has.
+func sourcesOf(files fs.FS, current app.Release) (names []string) {
+	if len(current.Env) == 0 {
+		return nil
+	}
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if info, err := fs.Stat(files, name); err != nil || !info.Mode().IsRegular() || info.Size() > procfile.MaxFileBytes {
+			return nil
+		}
+		text, _ := fs.ReadFile(files, name) // the upload meets the same error
+		env, _ := procfile.ParseEnv(text)   // which most files are not
+		for key, value := range env {
+			if value != "" && current.Env[key] == value {
 				names = append(names, name)
 			}
 		}
@@ -151,11 +173,11 @@ func nameLostLinks(folder string, exclude []string) {
 		if err != nil || entry.Type() != fs.ModeSymlink || app.IsHiddenInSite(name) {
 			return nil
 		}
-		target, _ := filepath.Rel(behindLinks(folder), behindLinks(filepath.Join(folder, name)))
+		target := placeIn(folder, name)
 		if _, err = root.Stat(name); err == nil {
-			_, err = fs.Stat(uploaded, filepath.ToSlash(target))
+			_, err = fs.Stat(uploaded, target)
 		}
-		if err != nil || app.IsHiddenInSite(filepath.ToSlash(target)) {
+		if err != nil || app.IsHiddenInSite(target) {
 			fmt.Fprintf(os.Stderr, "Leaving out the link %q: it leads to nothing that is uploaded, or to a hidden file.\n", name)
 		}
 		return nil

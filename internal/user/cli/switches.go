@@ -6,18 +6,25 @@ import (
 	"os"
 	"regexp"
 	"slices"
+
+	"tidewell/internal/app"
 )
 
 // developmentSwitches are the variables by which runtimes and frameworks show their insides to visitors.
-// A flag is turned off by an empty value, since to many apps any other text is true.
 var developmentSwitches = []struct {
 	name, on *regexp.Regexp
 	off      string
 }{
 	{regexp.MustCompile(`^((NODE|BABEL|RAILS|RACK|APP|SINATRA|HANAMI|JEKYLL|FLASK|DJANGO|FASTAPI|PYTHON|GO|ELEVENTY)_ENV|ENVIRONMENT|ENV)$`), development, "production"},
 	{regexp.MustCompile(`^GIN_MODE$`), development, "release"},
-	{regexp.MustCompile(`^((APP|FLASK|DJANGO|QUART|SANIC|FASTAPI)_)?DEBUG$|^PYTHONDEVMODE$`), regexp.MustCompile(`(?i)^(1|t|true|y|yes|on)$`), ""},
+	{regexp.MustCompile(`^(FLASK|QUART)_DEBUG$`), truth, "0"},
+	{regexp.MustCompile(`^PYTHONDEVMODE$`), truth, ""},
 }
+
+// debugFlag matches the switches that each app reads in its own way. To one any text is true, and to another all but "False".
+var debugFlag = regexp.MustCompile(`^((APP|DJANGO|SANIC|FASTAPI)_)?DEBUG$`)
+
+var truth = regexp.MustCompile(`(?i)^(1|t|true|y|yes|on)$`)
 
 var development = regexp.MustCompile(`(?i)^(|dev|develop|development|local|debug|test|testing)$`)
 
@@ -45,4 +52,30 @@ func turnOffDevelopment(dotenv, onPurpose map[string]string, file string) (off m
 		}
 	}
 	return off
+}
+
+// takeDebugFlags takes those that are on out of dotenv, and returns the ones that the owner has given no value.
+func takeDebugFlags(dotenv, onPurpose map[string]string) (undecided []string) {
+	for _, name := range slices.Sorted(maps.Keys(dotenv)) {
+		if !debugFlag.MatchString(name) || !truth.MatchString(dotenv[name]) {
+			continue
+		}
+		if _, isMeant := onPurpose[name]; !isMeant {
+			undecided = append(undecided, name)
+		}
+		delete(dotenv, name)
+	}
+	return undecided
+}
+
+// checkDebugFlags asks for a value once, since the app then keeps it.
+func checkDebugFlags(undecided []string, current app.Release) error {
+	for _, name := range undecided {
+		value, isSet := current.Env[name]
+		if fromFile, isKnown := current.EnvFromFile[name]; !isSet || truth.MatchString(value) && (fromFile || !isKnown) {
+			return fmt.Errorf("the file of variables turns %s on, which can show visitors the app's secrets, and apps differ in what turns it off: "+
+				"give this one's value once, as in -e %[1]s=False, -e %[1]s=0 or -e %[1]s=", name)
+		}
+	}
+	return nil
 }

@@ -16,6 +16,9 @@ import (
 var developmentServer = regexp.MustCompile(`(^|[\s&/])((react-scripts|craco|react-app-rewired|docusaurus) start|(ng|vue-cli-service|webpack|gatsby|ember) (serve|develop)|` +
 	`(astro|next|nuxt|nuxi|vitepress) (dev|preview)|webpack-dev-server|parcel\s|eleventy|live-server|lite-server|browser-sync)`)
 
+// sideBySide matches a script that runs several programs at once.
+var sideBySide = regexp.MustCompile(`[^&>]&[^&>]|\b(concurrently|run-p|npm-run-all)\b`)
+
 // isForDevelopment follows a script that ends by running another. Vite serves, whatever its arguments, unless it builds.
 func (p packageJSON) isForDevelopment(script string) bool {
 	for range len(p.script(script)) + 1 { // scripts may run each other in a circle
@@ -103,8 +106,10 @@ func startNode(f *folder, p packageJSON, given Given, found *App, manager string
 		isServer := p.script("start") == "" && (entry == "server.js" && !given.IsSite || entry != "" && given.IsServer)
 		switch isBuiltSite := builds && builder >= 0; {
 		case isBuiltSite && !isServer:
-			if site(siteBuilders[builder]); isDeclared && p.script("start") == "" && !given.IsSite {
+			if site(siteBuilders[builder]); isDeclared && !given.IsSite {
 				f.err = cmp.Or(f.err, f.siteOrServer(entry+" may be a server or a part of the site", found.Plan.Publish[0]))
+			} else if given.IsServer && sideBySide.MatchString(p.script("start")) {
+				f.err = cmp.Or(f.err, f.siteOrServer("the start script may run a server beside one for development", found.Plan.Publish[0]))
 			}
 		case entry != "" && (isServer || f.siteFolder() == "" || !given.IsSite && (isDeclared || f.siteFolder() != ".")):
 			if found.Web = "node " + quoted(entry); usesPnP {
@@ -121,7 +126,7 @@ func entryOf(f *folder, p packageJSON) (entry string, isDeclared bool) {
 		main = ""
 	}
 	entry = cmp.Or(f.first("server.js"), main, f.first("index.js", "app.js", "main.js", "server.mjs", "index.mjs", "src/server.js", "src/index.js", "src/app.js"))
-	return entry, strings.HasPrefix(path.Base(entry), "server.") || entry == main && main != "index.js" && f.first(main) != ""
+	return entry, strings.HasPrefix(path.Base(entry), "server.") || entry == main && main != "" && main != "index.js"
 }
 
 // followStaticAdapter reads where SvelteKit puts its pages, and which of them draws those that have no file.

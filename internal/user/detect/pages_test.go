@@ -43,3 +43,12 @@ func TestADevelopmentServerIsKnownWithAnyArguments(t *testing.T) {
 		assert.Contains(t, describe(t, Given{}, project), want, start)
 	}
 }
+
+func TestABuilderIsNotPublishedInThePlaceOfWhatMayBeAServer(t *testing.T) {
+	project := func(rest string) files {
+		return files{"package.json": `{"devDependencies": {"vite": "6"}, ` + rest + `}`, "index.html": ""}
+	}
+	assert.Regexp(t, "^error: ", describe(t, Given{}, project(`"main": "dist/index.js", "scripts": {"build": "vite build"}`)))
+	both := project(`"scripts": {"build": "vite build", "client": "vite", "start": "node api/a.js & npm run client"}`)
+	assert.Regexp(t, "^error: ", describe(t, Given{IsServer: true}, both))
+}
