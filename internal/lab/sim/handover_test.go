@@ -117,7 +117,10 @@ func TestALeavingHomeWhoseDiskCrawlsStillHandsItsImagesOver(t *testing.T) {
 		defer l.hangDisk(1)()
 		go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, successor, 1) }()
 		l.Sleep(time.Millisecond)
-		l.wake(successor, successor, "image")
+		began := time.Now()
+		if l.wake(successor, successor, "image"); time.Since(began) > 61*time.Second {
+			l.Failf("the request waited %v for a copy that takes a minute", time.Since(began))
+		}
 	})
 }
 
