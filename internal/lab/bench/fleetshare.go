@@ -29,6 +29,7 @@ type FleetShare struct {
 	Awake       int           `group:"Fleet share" default:"7" help:"Each node's stacks that get --rate all the time. They have half the heap, and light data."`
 	Registered  int           `group:"Fleet share" default:"120" help:"Each node's apps that never start."`
 	RenewWithin time.Duration `group:"Fleet share" default:"3m" help:"The nodes' flag."`
+	CutOff      bool          `group:"Fleet share" negatable:"" help:"End with one more round, reported apart, in which a node is paused."`
 	Machines    []string      `group:"Fleet share" placeholder:"HOST" help:"Run one node on each of these, by giving each the same command and token. The first three are the seeds."`
 	Host        string        `group:"Fleet share" help:"Which of them this is."`
 	Port        int           `group:"Fleet share" default:"4000" help:"The first of five ports that each of them uses."`
@@ -46,6 +47,8 @@ func (c *Config) validateFleetShare() error {
 		return errors.New("fleet-share makes a new cluster, whose stacks sleep by themselves: leave out --api, --keep and --no-own-timer")
 	case c.Rounds < 1 || c.Awake < 0 || c.Registered < 0 || c.RenewWithin < time.Second:
 		return errors.New("use 1 or more for --rounds, 0 or more for --awake and --registered, and 1s or more for --renew-within")
+	case !several && c.CutOff && c.Nodes < seedCount:
+		return errors.New("--cut-off needs three --nodes or more")
 	case !several:
 		return nil
 	case !slices.Contains(c.Machines, c.Host):
@@ -92,6 +95,9 @@ func (r *run) fleetShare(ctx context.Context) (err error) {
 		f.homes = []int{slices.IndexFunc(r.nodes, func(n client.Node) bool { return n.Name == r.Host })}
 		r.Seed += uint64(f.homes[0]) << 32
 		r.dice.reseed(^r.Seed)
+		if r.CutOff && r.Host == f.silentNode() {
+			r.api = client.New(r.addr(r.nodes[1].Name, apiPort), r.Token)
+		}
 		r.say("seed %d, which is --seed and this machine's place", r.Seed)
 	}
 	began, err := r.shareSetting.meet(ctx)
@@ -105,6 +111,9 @@ func (r *run) fleetShare(ctx context.Context) (err error) {
 	stop := f.startTraffic(ctx)
 	for round, timeIsUp := 0, r.timeIsUp(); round < r.Rounds && err == nil && !timeIsUp(); round++ {
 		err = f.playRound(ctx, round)
+	}
+	if err == nil && r.CutOff {
+		err = f.playSilentRound(ctx)
 	}
 	if stop(); err == nil {
 		err = r.audit(ctx, r.stacks)
@@ -182,7 +191,8 @@ func (f *shareRun) register(ctx context.Context, code *client.Code) error {
 // shareArrival is one sleeper's part in a round.
 type shareArrival struct {
 	arrival
-	hot bool
+	hot  bool
+	tags []string
 }
 
 // planRound needs no word from other machines: nodes take turns to be hot, and to round their share of page loads up.
@@ -201,7 +211,7 @@ func (f *shareRun) planRound(round int) (plan []shareArrival) {
 			if order[i] < pageLoads {
 				a.requests = pageLoadRequests
 			}
-			plan = append(plan, shareArrival{a, hot})
+			plan = append(plan, shareArrival{arrival: a, hot: hot})
 		}
 	}
 	return plan
@@ -229,7 +239,8 @@ func (f *shareRun) playRound(ctx context.Context, round int) error {
 	f.say("round %d of %d: %d wakes begin", round+1, f.Rounds, len(plan))
 	f.traffic.timed.Store(&report.Span{From: start, To: start.Add(f.Window)})
 	err = each(ctx, plan, len(plan), func(ctx context.Context, a shareArrival) error {
-		return f.wakeSleeper(ctx, a, start.Add(a.due), unready[a.id], tags)
+		a.tags = tags
+		return f.wakeSleeper(ctx, a, request{due: start.Add(a.due)}, report.FleetShare, unready[a.id])
 	})
 	if err != nil {
 		return err
@@ -296,21 +307,23 @@ func (f *shareRun) evictHeld(ctx context.Context, unready map[app.ID]error) {
 }
 
 // wakeSleeper counts a stack that was not cold as a miss, since its wake proves nothing.
-func (f *shareRun) wakeSleeper(ctx context.Context, a shareArrival, due time.Time, unready error, tags []string) error {
-	visits, how := a.firstVisits(), request{due: due}
-	if sleepUntil(ctx, due.Add(-time.Second)) == nil && unready == nil {
+func (f *shareRun) wakeSleeper(ctx context.Context, a shareArrival, how request, series string, unready error) error {
+	visits := a.firstVisits()
+	if sleepUntil(ctx, how.due.Add(-time.Second)) == nil && unready == nil {
 		_, unready = machine.Evict(f.local.Paths(a.id)) // in case a node has touched it since the round began
 	}
-	if err := sleepUntil(ctx, due); err != nil {
+	if err := sleepUntil(ctx, how.due); err != nil {
 		return err
 	}
 	sample := f.wake(ctx, a.stack, how, visits...)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if a.expectRenewal(false); unready != nil && sample.Miss == "" {
+	if unready != nil && sample.Miss == "" {
 		sample.Miss, sample.Detail = report.NotAWake, unready.Error()
 	}
-	sample.Tags = append(sample.Tags, tags...)
-	return f.recordAndFollow(ctx, a.arrival, how, report.FleetShare, sample, a.hot)
+	if sameBoot := a.expectRenewal(false); !sameBoot || sample.Miss != "" { // a renewal that spared the app is none
+		sample.Tags = append(sample.Tags, a.tags...)
+	}
+	return f.recordAndFollow(ctx, a.arrival, how, series, sample, a.hot)
 }

@@ -52,17 +52,30 @@ func updateLibc(n *dev.Node) error {
 }
 
 // expectRenewal says whether the app's next answer may come from a new boot, which no visitor has waited for.
-func (s *stack) expectRenewal(expected bool) {
+// It reports whether one was still expected.
+func (s *stack) expectRenewal(expected bool) (was bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.renewed = expected
+	was, s.renewed = s.renewed, expected
+	return was
 }
 
 // renew updates the nodes' packages, and waits until they have renewed every stack by themselves.
 func (f *shareRun) renew(ctx context.Context) error {
 	stacks := slices.Concat(f.sleepers, f.awake)
-	f.traffic.renewing.Store(true)
-	defer f.traffic.renewing.Store(false)
+	f.traffic.upset.Store(&upset{series: "awake stacks in the renewal, the slow only"})
+	defer f.traffic.upset.Store(nil)
+	epochs := make([]uint64, len(stacks))
+	err := each(ctx, indexes(len(stacks)), setupParallel, func(ctx context.Context, i int) error {
+		return insist(ctx, func() error {
+			status, err := f.api.Status(ctx, stacks[i].name)
+			epochs[i] = status.Epoch
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
 	at, err := f.shareSetting.meet(ctx)
 	if err := errors.Join(err, sleepUntil(ctx, at)); err != nil {
 		return err
@@ -73,7 +86,7 @@ func (f *shareRun) renew(ctx context.Context) error {
 		}
 	}
 	f.say("libc is updated: waiting for the renewal of %d stacks", len(stacks))
-	if err := forAll(stacks, len(stacks), func(s *stack) error { return f.awaitRenewal(ctx, s) }); err != nil {
+	if err := forAll(indexes(len(stacks)), len(stacks), func(i int) error { return f.awaitRenewal(ctx, stacks[i], epochs[i]) }); err != nil {
 		f.say("%v", err)
 		f.report.Terms.Unfit = append(f.report.Terms.Unfit, "a stack was not renewed")
 	}
@@ -84,13 +97,13 @@ func (f *shareRun) renew(ctx context.Context) error {
 	return each(ctx, f.awake, setupParallel, f.seed) // which learns of their boots
 }
 
-// awaitRenewal looks often enough: a node lets a tenth of --renew-within pass before it renews any stack.
-func (f *shareRun) awaitRenewal(ctx context.Context, s *stack) error {
+// awaitRenewal returns once a stack is no longer outdated. If it was so only between two looks, its new epoch tells.
+func (f *shareRun) awaitRenewal(ctx context.Context, s *stack, formerEpoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, f.RenewWithin+renewTimeout)
 	defer cancel()
-	for wasOutdated := false; sleepUntil(ctx, time.Now().Add(min(f.RenewWithin/100, time.Second))) == nil; {
+	for wasOutdated := false; sleepUntil(ctx, time.Now().Add(time.Second)) == nil; {
 		if status, err := f.api.Status(ctx, s.name); err == nil && !status.HomeSilent {
-			if wasOutdated && !status.Outdated {
+			if (wasOutdated || status.Epoch > formerEpoch) && !status.Outdated {
 				return nil
 			}
 			wasOutdated = status.Outdated

@@ -13,16 +13,21 @@ import (
 const (
 	awakePrefix = "busy-"
 
-	awakeSeries    = report.FleetShare + ": awake stacks"
-	betweenSeries  = "awake stacks between rounds, the slow only"
-	renewingSeries = "awake stacks in the renewal, the slow only"
+	awakeSeries   = report.FleetShare + ": awake stacks"
+	betweenSeries = "awake stacks between rounds, the slow only"
 )
 
 // steadyTraffic goes to the awake stacks from the first round's idling to the end. Every answer is checked, and those of a round are all kept.
 type steadyTraffic struct {
-	timed    atomic.Pointer[report.Span] // the latest round
-	renewing atomic.Bool
-	sent     atomic.Int64
+	timed atomic.Pointer[report.Span] // the latest round
+	upset atomic.Pointer[upset]
+	sent  atomic.Int64
+}
+
+// upset is a time in which awake stacks may boot, and are reported apart.
+type upset struct {
+	series string
+	avoid  string // a node not to enter through
 }
 
 // startTraffic returns a function that ends it, and waits for the last answers.
@@ -37,8 +42,8 @@ func (f *shareRun) startTraffic(ctx context.Context) (stop func()) {
 				if due = due.Add(s.gap(f.Rate * zipfShare(i%f.Awake, f.Awake))); !wait.For(going, time.Until(due)) {
 					return
 				}
-				v, how := someVisits(s, 1)[0], request{due: due, mayBoot: f.traffic.renewing.Load()}
-				sending.Go(func() { f.visitAwake(ctx, s, v, how) })
+				v, due := someVisits(s, 1)[0], due
+				sending.Go(func() { f.visitAwake(ctx, s, v, due) })
 			}
 		})
 	}
@@ -49,7 +54,11 @@ func (f *shareRun) startTraffic(ctx context.Context) (stop func()) {
 	}
 }
 
-func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, how request) {
+func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, due time.Time) {
+	how, otherSeries := request{due: due}, betweenSeries
+	if u := f.traffic.upset.Load(); u != nil {
+		how.mayBoot, how.avoid, otherSeries = true, u.avoid, u.series
+	}
 	sample := f.visit(ctx, s, v, how)
 	if f.traffic.sent.Add(1); !sample.IsSlow() {
 		sample = report.Sample{WaitMS: sample.WaitMS} // there are many
@@ -58,9 +67,7 @@ func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, how reques
 	case ctx.Err() != nil:
 	case f.traffic.timed.Load().Has(how.due):
 		f.record(awakeSeries, s, sample)
-	case sample.IsSlow() && how.mayBoot:
-		f.record(renewingSeries, s, sample)
 	case sample.IsSlow():
-		f.record(betweenSeries, s, sample)
+		f.record(otherSeries, s, sample)
 	}
 }

@@ -72,7 +72,7 @@ func (r *Report) printWorst(w io.Writer) {
 
 func (r *Report) printEvidence(w io.Writer, title string, s Sample, slow []*Sample) {
 	fmt.Fprintf(w, "%s, %s ms at %s: %s%s\n", title, number(s.WaitMS), s.At.Format(clock), s.What, s.explain())
-	beside, missed := -1, 0
+	beside, missed := 0, 0
 	for _, other := range slow {
 		if s.Span().Has(other.At) || other.Span().Has(s.At) {
 			if beside++; other.Miss != "" {
@@ -80,7 +80,7 @@ func (r *Report) printEvidence(w io.Writer, title string, s Sample, slow []*Samp
 			}
 		}
 	}
-	fmt.Fprintf(w, "        %d more were slow meanwhile; %d misses in all; %s\n", max(beside, 0), missed, s.Machine)
+	fmt.Fprintf(w, "        meanwhile, with it: %d slow, of which %d missed; %s\n", beside, missed, s.Machine)
 	lines := slices.DeleteFunc(slices.Clone(r.Logs), func(line LogLine) bool { return !s.Surroundings().Has(line.At) })
 	stack, _, _ := strings.Cut(s.What, ",")
 	telling := func(line LogLine) (score int) {
