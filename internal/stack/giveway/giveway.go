@@ -1,4 +1,5 @@
-// Package giveway moves a stack away from a node whose Redis refuses its append-only file, since another may have a later Redis.
+// Package giveway moves a stack away from a node that cannot serve it well: one whose disk is short,
+// or whose Redis refuses its append-only file, since another may have a later Redis.
 package giveway
 
 import (
@@ -28,10 +29,11 @@ const (
 
 // Mover is one node's part.
 type Mover struct {
-	stacks  *stack.Manager
-	logger  *slog.Logger
-	refused sync.Map // app.ID to the time of its last refusal here
-	moving  sync.Map // has the app.ID of each Refused that is at work
+	stacks    *stack.Manager
+	logger    *slog.Logger
+	refused   sync.Map // app.ID to the time of its last refusal here
+	moving    sync.Map // has the app.ID of each Refused that is at work
+	leftShort sync.Map // has the app.ID of each stack that is leaving a short disk, or has lately tried to
 }
 
 // New begins to answer the other nodes.
@@ -79,8 +81,13 @@ func (m *Mover) move(ctx context.Context, id app.ID, to peer.ID) error {
 	} else if err != nil || !wasAskedFor {
 		return err
 	}
-	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)}) // for its workers. A failure is the new home's
+	m.wakeWorkers(ctx, id)
 	return nil
+}
+
+// wakeWorkers follows a move. A failure is the new home's.
+func (m *Mover) wakeWorkers(ctx context.Context, id app.ID) {
+	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)})
 }
 
 // shutOut is for a stack whose requests leave no gap for a move. They then start it elsewhere themselves.
