@@ -95,7 +95,7 @@ func (v *appsVerb) Run(ctx context.Context) error {
 }
 
 type reportVerb struct {
-	Files []string `arg:"" type:"existingfile" help:"JSON files that bench wrote."`
+	Files []string `arg:"" type:"existingfile" help:"JSON files that bench wrote, plain or as .gz."`
 	Plot  string   `type:"path" placeholder:"FILE" help:"Also draw the waits, as .svg or .png."`
 }
 

@@ -42,7 +42,7 @@ func (f *shareRun) startTraffic(ctx context.Context) (stop func()) {
 				if due = due.Add(s.gap(f.Rate * zipfShare(i%f.Awake, f.Awake))); !wait.For(going, time.Until(due)) {
 					return
 				}
-				v, due := someVisits(s, 1)[0], due
+				v := someVisits(s, 1)[0]
 				sending.Go(func() { f.visitAwake(ctx, s, v, due) })
 			}
 		})

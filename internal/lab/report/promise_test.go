@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -24,6 +25,8 @@ func saveMachines(t *testing.T, terms Terms, first ...Sample) (paths []string) {
 		paths = append(paths, filepath.Join(t.TempDir(), fmt.Sprint(i)))
 		require.NoError(t, r.Save(paths[i]))
 	}
+	require.NoError(t, exec.Command("gzip", paths[0]).Run()) // as scripts/fleet-share does
+	paths[0] += ".gz"
 	return paths
 }
 

@@ -2,11 +2,15 @@
 package report
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -153,7 +157,7 @@ func Pool(paths ...string) (*Report, error) {
 	pooled := &Report{}
 	for _, path := range paths {
 		var r Report
-		data, err := os.ReadFile(path)
+		data, err := readUnpacked(path)
 		if err == nil {
 			err = json.Unmarshal(data, &r)
 		}
@@ -166,6 +170,18 @@ func Pool(paths ...string) (*Report, error) {
 		pooled.Add(&r)
 	}
 	return pooled, nil
+}
+
+func readUnpacked(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil || !strings.HasSuffix(path, ".gz") {
+		return data, err
+	}
+	unpacked, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(unpacked)
 }
 
 // Add pools what another report holds so far with this one.
