@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tidewell/internal/app"
@@ -189,6 +190,16 @@ func (p *part) state() partState {
 
 // current returns the part's process, which may be frozen, or nil.
 func (p *part) current() *process { return p.state().process }
+
+// whyImageWasUnusable is empty unless the part has booted in place of a wake.
+func (p *part) whyImageWasUnusable() string {
+	p.in.mu.Lock()
+	defer p.in.mu.Unlock()
+	if !strings.HasPrefix(p.status.Note, unusableNote) {
+		return ""
+	}
+	return strings.ToValidUTF8(p.status.Note, "?")
+}
 
 // describe needs mu.
 func (p *part) describe() PartStatus {

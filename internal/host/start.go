@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 )
@@ -15,6 +17,9 @@ import (
 // bootTurn is how long a boot keeps its turn among the node's cold starts. One that
 // takes longer is mostly waiting, perhaps for a neighbour that needs a turn too.
 const bootTurn = 2 * time.Second
+
+// unusableNote begins the reason for a boot in place of a wake. It outlasts one sleep, as a boot ahead has slept before anyone looks.
+const unusableNote = "its image was unusable: "
 
 // errSuperseded ends a start of the app whose release is no longer the current one.
 var errSuperseded = errors.New("a newer release took its place")
@@ -54,7 +59,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 		if ctx.Err() != nil || !errors.As(err, &failed) {
 			return proc, err
 		}
-		s.note = "its image was unusable: " + failed.Error()
+		s.note = unusableNote + cmp.Or(s.sealed.CheckPlatform(platform.Here()), error(failed)).Error() // a node that cannot run it may not have it either
 		in.log.Printf("%s boots because %s", name, s.note)
 		in.host.opts.Logger.Warn("image is unusable", "stack", in.spec.ID, "part", name, "error", failed.error)
 	}

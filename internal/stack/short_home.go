@@ -56,7 +56,7 @@ func (m *Manager) RoomierHome(id app.ID) peer.ID {
 	fitness := func(node peer.ID) int {
 		if node == standby {
 			return 2
-		} else if m.Platform != nil && m.Platform(node) == m.Platform(m.self) {
+		} else if m.Platform != nil && m.Platform(node).CanRun(m.Platform(m.self)) {
 			return 1
 		}
 		return 0

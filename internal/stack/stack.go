@@ -23,6 +23,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -73,8 +74,8 @@ type Options struct {
 	ArchiveBases func(app.ID) ([]uint64, bool)
 	// UnseenTime, if set, is that of the node's uptime.Log.
 	UnseenTime func(period time.Duration) time.Duration
-	// Platform, if set, returns what a node's images run on, or zero if that is not known.
-	Platform func(peer.ID) uint64
+	// Platform, if set, returns a node's platform, or zero if that is not known.
+	Platform func(peer.ID) platform.Platform
 	// RedisLoads is that of host.Host.
 	RedisLoads func(ctx context.Context, format string) (bool, error)
 	// OnWake, if set, is told of each wake that brought its part up, once its first caller has had an outcome.

@@ -112,38 +112,54 @@ func TestUnsupportedStateSleepsByACleanStop(t *testing.T) {
 	require.Equal(t, "cold", d.GetPatiently(d.Live(), d.name, "/").Wake())
 }
 
-// The node is restarted in a mount namespace where /proc names another kernel build, or one more CPU feature.
-func TestChangedKernelOrCPUIsAColdStart(t *testing.T) {
+// restartWith restarts the node in a mount namespace where a file of /proc reads otherwise.
+func (d deployed) restartWith(t *testing.T, path, pattern, replacement string) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	changed, n := filepath.Join(d.Dir, filepath.Base(path)), d.Nodes[0]
+	require.NoError(t, os.WriteFile(changed, regexp.MustCompile(pattern).ReplaceAll(text, []byte(replacement)), 0o644))
+	n.Argv = slices.Concat([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" ` + path + ` && exec "$@"`, changed}, n.Argv)
+	d.Restart(n)
+}
+
+func TestAnotherKernelBuildOrMicrocodeKeepsTheImages(t *testing.T) {
 	t.Parallel()
-	for _, change := range []struct{ path, after, addition, reason string }{
-		{"/proc/sys/kernel/version", `^#`, "9", "saved on kernel"},
-		{"/proc/cpuinfo", `(?m)^flags\s*:`, " avx9", "a CPU that differs in avx9"},
-	} {
-		t.Run(filepath.Base(change.path), func(t *testing.T) {
-			t.Parallel()
-			d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "moved", nodeFolder(t, "habits"))
-			defer showLogsOnFailure(t, d.Cluster, d.name)
-			d.SQL(d.name, "CREATE TABLE kept AS SELECT 7 AS n")
-			d.get("/session")
-			d.sleep()
+	d := deploy(t, harness.Start(t, harness.Options{Nodes: 1}), "moved", nodeFolder(t, "habits"))
+	defer showLogsOnFailure(t, d.Cluster, d.name)
+	d.get("/session")
+	d.sleep()
+	d.restartWith(t, "/proc/sys/kernel/version", `^#`, "#9")
+	d.wake("/session")
+	d.sleep()
+	d.restartWith(t, "/proc/cpuinfo", `(?m)^flags\s*:`, "$0 md_clear2")
+	d.wake("/session")
+}
 
-			text, err := os.ReadFile(change.path)
-			require.NoError(t, err)
-			changed, n := filepath.Join(d.Dir, "changed"), d.Nodes[0]
-			require.NoError(t, os.WriteFile(changed, regexp.MustCompile(change.after).ReplaceAll(text, []byte("$0"+change.addition)), 0o644))
-			n.Argv = slices.Concat([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" ` + change.path + ` && exec "$@"`, changed}, n.Argv)
-			d.Restart(n)
+func TestAnEarlierKernelSeriesIsAColdStart(t *testing.T) {
+	t.Parallel()
+	const reason = "saved on kernel 99."
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	d := deploy(t, c, "moved", nodeFolder(t, "habits"))
+	defer showLogsOnFailure(t, d.Cluster, d.name)
+	n, argv := d.Nodes[0], d.Nodes[0].Argv
+	d.restartWith(t, "/proc/sys/kernel/osrelease", `^\d+`, "99")
+	d.SQL(d.name, "CREATE TABLE kept AS SELECT 7 AS n")
+	d.get("/session")
+	d.sleep()
+	n.Argv = argv
+	d.Restart(n)
 
-			reply := d.GetPatiently(n, d.name, "/session")
-			require.Equal(t, http.StatusOK, reply.Status, reply.Body)
-			require.Equal(t, "7", d.SQL(d.name, "SELECT n FROM kept"))
-			details := d.Status(d.name).Details
-			for _, part := range app.Parts {
-				require.Contains(t, details[part].Note, change.reason, part)
-			}
-			require.Contains(t, d.Tidewell("status", d.name), change.reason)
-			d.sleep()
-			d.wake("/session")
-		})
+	reply := d.GetPatiently(n, d.name, "/session")
+	require.Equal(t, http.StatusOK, reply.Status, reply.Body)
+	require.Equal(t, "7", d.SQL(d.name, "SELECT n FROM kept"))
+	details := d.Status(d.name).Details
+	for _, part := range app.Parts {
+		require.Contains(t, details[part].Note, reason, part)
 	}
+	require.Contains(t, d.Tidewell("status", d.name), reason)
+	d.sleep()
+	require.Contains(t, d.Tidewell("status", d.name), reason, "a boot ahead sleeps before anyone has looked")
+	d.wake("/session")
+	d.sleep()
+	require.NotContains(t, d.Tidewell("status", d.name), reason)
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
 )
 
@@ -20,8 +21,9 @@ type Node struct {
 	HTTPAddr string  `cbor:"6,keyasint,omitempty"`
 	APIAddr  string  `cbor:"7,keyasint,omitempty"`
 	Draining bool    `cbor:"8,keyasint,omitempty"`
-	// Platform is the same on nodes that can run each other's images.
-	Platform uint64 `cbor:"9,keyasint,omitempty"`
+	// Build and Traits make up its Platform.
+	Build  uint64          `cbor:"9,keyasint,omitempty"`
+	Traits platform.Traits `cbor:"71,keyasint,omitzero"`
 	// Addresses are its machine's, or networks that hold them, with spaces between. Its ports may be open at any of them.
 	Addresses string `cbor:"15,keyasint,omitempty"`
 	// Level is the highest format level that it knows.
@@ -32,6 +34,14 @@ type Node struct {
 	Short  bool   `cbor:"18,keyasint,omitempty"`
 	Health Health `cbor:"-"`
 }
+
+// Platform returns its kernel and processor.
+func (n Node) Platform() platform.Platform {
+	return platform.Platform{Build: n.Build, Traits: n.Traits}
+}
+
+// RunsImagesOf reports whether it can wake what another node has saved. The reverse need not hold.
+func (n Node) RunsImagesOf(other Node) bool { return n.Platform().CanRun(other.Platform()) }
 
 // Health is what the cluster believes of a node. A node that hears itself called
 // anything but Up says otherwise.

@@ -63,7 +63,7 @@ func (v *view) neighbourhood() *neighbourhood {
 	n := &neighbourhood{strays: v.strayAddresses()}
 	zones, machines := map[string]bool{}, map[string]bool{}
 	self, alikeZones := v.known(v.selfID), map[string]bool{}
-	alike := func(m *member) bool { return m.Platform == self.Platform && m.Machine != self.Machine }
+	alike := func(m *member) bool { return m.RunsImagesOf(self.Node) && m.Machine != self.Machine }
 	addNear := func(m *member) {
 		n.near = appendNew(n.near, m.ID)
 		if !m.Draining {

@@ -12,9 +12,9 @@ import (
 func TestNeighboursIncludeAFarNodeOfTheSameRarePlatform(t *testing.T) {
 	v := newView(50)
 	for id := peer.ID(1); id <= 100; id++ {
-		n := Node{ID: id, Machine: fmt.Sprint(id), Platform: 1}
+		n := Node{ID: id, Machine: fmt.Sprint(id), Build: 1}
 		if id == 50 || id == 70 {
-			n.Platform = 2
+			n.Build = 2
 		}
 		v.apply(record{Node: n}.entry())
 	}

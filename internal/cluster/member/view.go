@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
 	"tidewell/internal/wait"
 )
@@ -130,7 +131,7 @@ func (v *view) Get(id peer.ID) (Node, bool) {
 }
 
 // PlatformOf returns a node's platform, or zero if that is not known.
-func (v *view) PlatformOf(id peer.ID) uint64 { return v.firstHand(id).Platform }
+func (v *view) PlatformOf(id peer.ID) platform.Platform { return v.firstHand(id).Platform() }
 
 // LevelOf returns the format level that a node has announced, or the oldest.
 func (v *view) LevelOf(id peer.ID) format.Level { return max(v.firstHand(id).Level, format.Oldest) }

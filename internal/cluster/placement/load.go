@@ -104,7 +104,7 @@ func Lighter(nodes []member.Neighbour) (targets []member.Neighbour) {
 	self := nodes[0]
 	for _, n := range nodes[1:] {
 		from, to := gauges(self), gauges(n)
-		if self.IsWeighed() && n.IsWeighed() && n.Health == member.Up && !n.Draining && !n.Cramped && n.Platform == self.Platform && n.Level >= self.Level &&
+		if self.IsWeighed() && n.IsWeighed() && n.Health == member.Up && !n.Draining && !n.Cramped && n.RunsImagesOf(self.Node) && n.Level >= self.Level &&
 			(exceeds(from[replicas], to[replicas]) || exceeds(from[bytes], to[bytes]) || exceeds(from[wakes], to[wakes])) {
 			targets = append(targets, n)
 		}

@@ -43,7 +43,7 @@ func TestNewStacksAvoidBytesAndWakes(t *testing.T) {
 
 func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 	older, otherPlatform, starting := loaded(2, 0, 0, 0), loaded(2, 0, 0, 0), loaded(2, 0, 0, 0)
-	older.Level, otherPlatform.Platform, starting.Cores = 4, 7, 0
+	older.Level, otherPlatform.Build, starting.Cores = 4, 7, 0
 	for name, tc := range map[string]struct {
 		from, to member.Neighbour
 		weight   Weight

@@ -102,7 +102,7 @@ func pickAmong(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
 // homeFirst puts first the one of the chosen with the fewest wakes, among those of the first one's platform.
 func homeFirst(chosen []member.Node, neighbours []member.Neighbour) {
 	for _, n := range lightestBy(neighbours, wakes) {
-		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && !n.Slow && !n.Short && n.Platform == chosen[0].Platform {
+		if i := slices.Index(IDs(chosen), n.ID); i >= 0 && !n.Slow && !n.Short && n.RunsImagesOf(chosen[0]) && chosen[0].RunsImagesOf(n) {
 			chosen[0], chosen[i] = chosen[i], chosen[0]
 			return
 		}
@@ -113,9 +113,11 @@ func homeFirst(chosen []member.Node, neighbours []member.Neighbour) {
 // the first held node which has no such partner yet.
 func Add(held, candidates []member.Node) []member.Node {
 	rank := func(c member.Node) int {
-		isAlike := func(h member.Node) bool { return h.Platform == c.Platform }
-		if first := slices.IndexFunc(held, isAlike); first >= 0 && !slices.ContainsFunc(held[first+1:], isAlike) {
-			return first
+		for i, h := range held {
+			isPartner := func(other member.Node) bool { return other.ID != h.ID && other.RunsImagesOf(h) }
+			if isPartner(c) && !slices.ContainsFunc(held, isPartner) {
+				return i
+			}
 		}
 		return len(held)
 	}

@@ -40,9 +40,9 @@ func TestPicksSpanAsManyDomainsAsExist(t *testing.T) {
 func TestAHomeGetsOnePartnerOfItsPlatformIfTheZonesAllow(t *testing.T) {
 	var all []member.Neighbour
 	for i, zone := range "aabbbccc" {
-		all = append(all, member.Neighbour{Node: member.Node{ID: peer.ID(i + 1), Machine: fmt.Sprint(i), Zone: string(zone), Platform: 1}})
+		all = append(all, member.Neighbour{Node: member.Node{ID: peer.ID(i + 1), Machine: fmt.Sprint(i), Zone: string(zone), Build: 1}})
 	}
-	all[0].Platform, all[1].Platform, all[4].Platform, all[7].Platform = 2, 2, 2, 2
+	all[0].Build, all[1].Build, all[4].Build, all[7].Build = 2, 2, 2, 2
 	thirds := map[peer.ID]bool{}
 	for range 200 {
 		picked, err := pickAmong(all, 1)

@@ -11,15 +11,16 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/engine/stub"
 )
 
 func sampleTree(t testing.TB) *tree {
-	here, err := thisMachine()
+	here, err := platform.ThisMachine()
 	require.NoError(t, err)
 	th := &thread{TID: 2, Name: "\xff", XState: make([]byte, xsaveMinBytes), Pending: [][]byte{bytes.Repeat([]byte{10}, siginfoBytes)}}
 	return &tree{
-		Machine: here, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh", Digest: kept.Digest{7}}}, Descriptors: &fdstate.State{},
+		Machine: machine{Kernel: here.Kernel, CPUFeatures: here.Flags}, MainPID: 2, Files: []mappedFile{{Path: "/bin/sh", Digest: kept.Digest{7}}}, Descriptors: &fdstate.State{},
 		Processes: []*process{
 			{
 				PID: 2, Parent: initPID, Group: 2, Session: 2, VDSOStart: 0x600000, Threads: []*thread{th}, Timers: []posixTimer{{ID: 3}},
@@ -64,16 +65,43 @@ func TestMetadataCannotMapOverTheEngine(t *testing.T) {
 	}
 }
 
-func TestAnotherKernelOrCPUIsUnusable(t *testing.T) {
-	here := sampleTree(t).Machine
-	require.NoError(t, here.check())
-	for want, other := range map[string]machine{
-		`kernel "2.6"`:     {Kernel: "2.6", CPUFeatures: here.CPUFeatures},
-		"differs in avx99": {Kernel: here.Kernel, CPUFeatures: here.CPUFeatures + " avx99"},
-	} {
-		require.ErrorIs(t, other.check(), image.ErrUnusable)
-		require.ErrorContains(t, other.check(), want)
+func TestAnImageIsJudgedByTheMachineThatItRecords(t *testing.T) {
+	check := func(change func(*platform.Machine)) error {
+		m, err := platform.ThisMachine()
+		require.NoError(t, err)
+		change(&m)
+		saved := sampleTree(t)
+		require.NoError(t, saved.setMachine(m))
+		encoded, err := saved.encode()
+		require.NoError(t, err)
+		require.EqualValues(t, 2, encoded[0], "the version that every release reads")
+		saved, err = decodeTree(encoded)
+		require.NoError(t, err)
+		_, err = saved.checkMachine()
+		return err
 	}
+	require.NoError(t, check(func(m *platform.Machine) { m.Kernel, m.Flags = m.Kernel+" patched", m.Flags+" md_clear2" }))
+	for want, change := range map[string]func(*platform.Machine){
+		"kernel 99.1":    func(m *platform.Machine) { m.Traits.Series = 99001 },
+		"this one lacks": func(m *platform.Machine) { m.Traits.Features[0] = ^uint32(0) },
+		"XSAVE":          func(m *platform.Machine) { m.Traits.StateBytes -= 64 },
+	} {
+		require.ErrorIs(t, check(change), image.ErrUnusable)
+		require.ErrorContains(t, check(change), want)
+	}
+}
+
+func TestAnImageOfAnEarlierReleaseNeedsItsOwnBuild(t *testing.T) {
+	check := func(kernel, flags string) error {
+		saved := sampleTree(t)
+		saved.Machine.Kernel += kernel
+		saved.Machine.CPUFeatures += flags
+		_, err := saved.checkMachine()
+		return err
+	}
+	require.NoError(t, check("", ""))
+	require.ErrorIs(t, check(" patched", ""), image.ErrUnusable)
+	require.ErrorIs(t, check("", " avx99"), image.ErrUnusable)
 }
 
 type noDescriptors struct{}

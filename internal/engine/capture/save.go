@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/engine/fdstate"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/pager"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/starttime"
 	"tidewell/internal/engine/stub"
@@ -68,12 +69,18 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 		return image.Ref{}, unsupported("forks that would take %d MiB with a copy each of the memory that they share", plan.Bytes()>>20)
 	}
 	s.tree.Descriptors.Label, f.shunned = opts.Label, s.tree.Descriptors.ShunnedDevices
+	here, err := platform.ThisMachine()
+	if err != nil {
+		return image.Ref{}, err
+	} else if err := s.tree.setMachine(here); err != nil {
+		return image.Ref{}, err
+	}
 	metadata, err := s.tree.encode()
 	if err != nil {
 		return image.Ref{}, err
 	}
-	if f.platform = Platform(); s.tree.outgrowsVersion2() {
-		f.platform = image.Upgraded(f.platform)
+	if f.platform = platform.Here(); s.tree.outgrowsVersion2() {
+		f.platform.Build = platform.Upgraded(f.platform.Build)
 	}
 	ref, err := plan.Write(ctx, opts.Dir, metadata, opts.MemoryBytes, opts.Image)
 	if errors.Is(err, pager.ErrOverLimit) {
@@ -82,8 +89,8 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	return ref, err
 }
 
-// Platform returns what the image of the last Save runs on.
-func (f *Frozen) Platform() uint64 { return f.platform }
+// Platform returns what the image of the last Save was saved on.
+func (f *Frozen) Platform() platform.Platform { return f.platform }
 
 // ShunnedDevices returns the numbers that /tmp and /dev/shm must not have where the image of the last Save is restored.
 func (f *Frozen) ShunnedDevices() []uint64 { return f.shunned }
@@ -217,9 +224,6 @@ func (s *saver) checkDescriptorRoom() error {
 
 // readTree records all that /proc shows.
 func (s *saver) readTree(ctx context.Context) (err error) {
-	if s.tree.Machine, err = thisMachine(); err != nil {
-		return err
-	}
 	if s.initStatus, err = proc.Status(s.init.PID()); err != nil {
 		return err
 	}

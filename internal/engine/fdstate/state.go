@@ -42,6 +42,7 @@ type State struct {
 	ParentThreads    map[int]int           `cbor:"53,keyasint,omitempty"` // the caller's too: by pid, where it matters and is no leader
 	PostgresTimeouts map[int][2]uint64     `cbor:"54,keyasint,omitempty"` // the caller's too: by pid
 	Libraries        map[int][]Library     `cbor:"55,keyasint,omitempty"` // the caller's too: by pid
+	Origin           []byte                `cbor:"70,keyasint,omitempty"` // the caller's too: the machine that it was saved on
 }
 
 // Library says where a dynamic loader has noted the numbers of a file.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/platform"
 )
 
 // Sealed is all that a sleeping stack needs to wake, beside its images and
@@ -25,7 +26,7 @@ type Sealed struct {
 type SealedPart struct {
 	// Image is zero if the part has none and must boot.
 	Image Ref `cbor:"1,keyasint"`
-	// Note says why the part was stopped cleanly instead of captured.
+	// Note says why the part was stopped cleanly instead of captured, or why its previous image could not run.
 	Note string `cbor:"2,keyasint,omitempty"`
 	// DataOnly says that Image holds no process, only a file to boot from.
 	DataOnly bool `cbor:"3,keyasint,omitempty"`
@@ -34,8 +35,9 @@ type SealedPart struct {
 	Version int `cbor:"4,keyasint,omitempty"`
 	// Port is where the app's image listens.
 	Port int `cbor:"5,keyasint,omitempty"`
-	// Platform is the only capture.Platform that the image runs on, or zero if that is not known or any will do.
-	Platform uint64 `cbor:"6,keyasint,omitempty"`
+	// Build and Traits are those of the platform that the image was saved on. Build is zero if that is not known or any will do.
+	Build  uint64          `cbor:"6,keyasint,omitempty"`
+	Traits platform.Traits `cbor:"71,keyasint,omitzero" level:"7,optional"`
 	// DeviceName is that of the app's volume, if it was not the stack's own. An earlier release ignores it, and finds that it must boot.
 	DeviceName string `cbor:"7,keyasint,omitempty"`
 	// TrustsProxy says that the app's image has booted with the proxy's address in its environment.
@@ -48,27 +50,32 @@ type SealedPart struct {
 	DataLost bool `cbor:"-"`
 }
 
-// Upgraded names a platform's upgraded nodes. An earlier release takes that for another platform, and leaves its images alone.
-func Upgraded(platform uint64) uint64 { return platform + 1 }
-
-// NeedsUpgraded reports whether an image runs only on the platform's upgraded nodes.
-func (s Sealed) NeedsUpgraded(platform uint64) bool {
+// NeedsUpgraded reports whether an image runs on p only if that node has been upgraded.
+func (s Sealed) NeedsUpgraded(p platform.Platform) bool {
 	for _, part := range s.Parts {
-		if part.Platform == Upgraded(platform) && !part.Image.IsZero() {
+		if part.Build == platform.Upgraded(p.Build) && !part.Image.IsZero() {
 			return true
 		}
 	}
 	return false
 }
 
-// RunsOn reports whether no image is known to need another platform. Zero is one that is not known.
-func (s Sealed) RunsOn(platform uint64) bool {
+// RunsOn reports whether no image is known to need another platform.
+func (s Sealed) RunsOn(p platform.Platform) bool {
 	for _, part := range s.Parts {
-		if part.Platform != platform && part.Platform != Upgraded(platform) && part.Platform != 0 && platform != 0 && !part.Image.IsZero() {
+		if part.CheckPlatform(p) != nil {
 			return false
 		}
 	}
 	return true
+}
+
+// CheckPlatform says why the image cannot run on p, if both platforms are known.
+func (s SealedPart) CheckPlatform(p platform.Platform) error {
+	if s.Image.IsZero() || s.Build == 0 || p.Build == 0 {
+		return nil
+	}
+	return p.Check(platform.Platform{Build: s.Build, Traits: s.Traits})
 }
 
 // HasProcess reports whether the part can wake, and need not boot.

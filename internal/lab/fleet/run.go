@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
@@ -120,7 +120,7 @@ func (p *player) openRecord() (resumed bool, err error) {
 	}
 	p.record = Record{Host: p.opts.Host, Machines: len(p.times.Machines), Counts: map[string]int{}, Results: &report.Report{Headline: stormSeries}}
 	p.record.Planned.Stacks, p.record.Planned.Apps = p.NodeCount*p.Stacks, p.Apps
-	p.record.Counts[fmt.Sprintf("machines with %d cores, of platform %08x", runtime.NumCPU(), capture.Platform()>>32)] = 1
+	p.record.Counts[fmt.Sprintf("machines with %d cores, of platform %08x", runtime.NumCPU(), platform.Here().Build>>32)] = 1
 	return false, os.MkdirAll(p.Out, 0o755)
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/engine/platform"
 	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
@@ -41,8 +42,8 @@ type KeeperOptions struct {
 	NoStandby bool
 	// Cramped, if set, reports whether a node is short of room.
 	Cramped func(peer.ID) bool
-	// Platform, if set, returns what a node's images run on, or zero if that is not known.
-	Platform func(peer.ID) uint64
+	// Platform, if set, returns a node's platform, or zero if that is not known.
+	Platform func(peer.ID) platform.Platform
 	// RedisLoads is that of host.Host.
 	RedisLoads func(ctx context.Context, format string) (bool, error)
 

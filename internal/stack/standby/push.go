@@ -75,7 +75,7 @@ func (k *Keeper) withRoom(id app.ID, order []peer.ID) []peer.ID {
 // makeStandby copies the images to a node. Only the node itself can tell whether it has been upgraded, should they need that.
 func (k *Keeper) makeStandby(ctx context.Context, id app.ID, state ledger.State, node peer.ID) error {
 	err := k.Push(ctx, id, state, node)
-	if err != nil || k.Platform == nil || !state.Sealed.NeedsUpgraded(k.Platform(k.self)) {
+	if err != nil || k.Platform == nil || !state.Sealed.NeedsUpgraded(k.Platform(node)) {
 		return err
 	}
 	holds, err := peer.Call[bool](ctx, k.Peers, node, holdsCall, holdsQuestion{id, state.Sealed})
