@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"tidewell/internal/app"
@@ -55,6 +56,24 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 	c.rest(sealed)
 	c.heldKeys = nil
 	return keys.Close()
+}
+
+// addSpareKeys stops a cache whose image has just been saved, and seals what it leaves beside that, if the spec asks for it.
+// The app stays frozen, so it can have no reply that the keys do not bear out.
+func (c *redisPart) addSpareKeys(ctx context.Context, sealed Sealed) (Sealed, error) {
+	if proc := c.current(); proc == nil || proc.DataFile == "" || c.in.spec.SparesKeys == nil || !c.in.spec.SparesKeys() {
+		return sealed, nil
+	}
+	if err := c.stopFrozen(ctx, "its keys were saved for a reboot"); err != nil {
+		return Sealed{}, err
+	}
+	part, left := sealed.Parts[app.Cache], c.state().sealed
+	part.SpareData, part.DataFormat = left.Image, left.DataFormat
+	if part.DataLost = left.Image.IsZero(); part.DataLost {
+		part.Note = strings.ToValidUTF8(left.Note, "?")
+	}
+	sealed.Parts[app.Cache] = part
+	return sealed, nil
 }
 
 // hasKeys reports whether the part boots from what its clean stop has left.

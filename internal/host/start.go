@@ -60,6 +60,7 @@ func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 			return proc, err
 		}
 		s.note = unusableNote + cmp.Or(s.sealed.CheckPlatform(platform.Here()), error(failed)).Error() // a node that cannot run it may not have it either
+		s.sealed = s.sealed.WithoutProcess()                                                           // it has not run, so its spare data is still current
 		in.log.Printf("%s boots because %s", name, s.note)
 		in.host.opts.Logger.Warn("image is unusable", "stack", in.spec.ID, "part", name, "error", failed.error)
 	}

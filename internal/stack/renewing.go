@@ -7,8 +7,11 @@ import (
 	"tidewell/internal/stack/epoch"
 )
 
-// ExpectReboot makes every sleep here a clean stop, until the node ends.
-func (m *Manager) ExpectReboot() { m.rebooting.Store(true) }
+// ExpectReboot makes every sleep here keep the cache's keys, until the node ends: beside the images, or by a clean stop.
+func (m *Manager) ExpectReboot(stop bool) {
+	m.keepsImages.Store(!stop)
+	m.rebooting.Store(true)
+}
 
 // ExpectsReboot reports whether ExpectReboot was called.
 func (m *Manager) ExpectsReboot() bool { return m.rebooting.Load() }

@@ -153,6 +153,7 @@ func (t ties) Start(spec host.Spec) (Instance, error) { return t.s.manager.Runne
 func (t ties) DiskFree() int64                        { return t.s.manager.diskFree(t.s.ID) }
 func (t ties) OwnDiskFree() int64                     { return t.s.manager.ownDiskFree() }
 func (t ties) IsAlone() bool                          { return len(t.s.manager.otherReplicas(t.s.ID)) == 0 }
+func (t ties) KeepsImagesForReboot() bool             { return t.s.manager.keepsImages.Load() }
 func (t ties) ExpectsReboot() bool                    { return t.s.manager.ExpectsReboot() }
 func (t ties) End(cause error)                        { t.s.end(cause) }
 func (t ties) GiveUp(cause error)                     { t.s.giveUp(cause) }

@@ -87,19 +87,20 @@ type Manager struct {
 	Options
 	Keeper *standby.Keeper
 
-	self       peer.ID
-	startedAt  time.Time
-	ctx        context.Context // ends when the manager has closed
-	cancel     context.CancelFunc
-	background sync.WaitGroup
-	silences   *peer.Silences
-	arrivals   *lru.Cache[uint64, time.Time] // of the requests that met a wake
-	reading    singleflight.Group            // see awaitReadable
-	withdrawn  withdrawals
-	lastID     atomic.Uint64 // of visits and orders
-	closing    atomic.Bool
-	rebooting  atomic.Bool               // see PrepareReboot
-	outpacedAt atomic.Pointer[time.Time] // when a stack last left because this disk is slow
+	self        peer.ID
+	startedAt   time.Time
+	ctx         context.Context // ends when the manager has closed
+	cancel      context.CancelFunc
+	background  sync.WaitGroup
+	silences    *peer.Silences
+	arrivals    *lru.Cache[uint64, time.Time] // of the requests that met a wake
+	reading     singleflight.Group            // see awaitReadable
+	withdrawn   withdrawals
+	lastID      atomic.Uint64 // of visits and orders
+	closing     atomic.Bool
+	rebooting   atomic.Bool               // see ExpectReboot
+	keepsImages atomic.Bool               // likewise
+	outpacedAt  atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
 	mu        sync.Mutex
 	residents map[app.ID]*resident

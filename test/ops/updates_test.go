@@ -27,9 +27,9 @@ func startUpdatable(t *testing.T, flags ...string) *harness.Cluster {
 func startUpdatableWith(t *testing.T, opts harness.Options) *harness.Cluster {
 	c := harness.Start(t, opts)
 	const script = `mount -t overlay overlay -o "lowerdir=/usr,upperdir=$0/upper,workdir=$0/work" /usr &&
-		mount --bind "$0/kernel" /proc/sys/kernel/version && exec "$@"`
+		mount --bind "$0/kernel" /proc/sys/kernel/osrelease && exec "$@"`
 	for _, n := range c.Nodes {
-		harness.WriteFiles(t, systemOf(n), map[string]string{"upper/.keep": "", "work/.keep": "", "kernel": "first\n"})
+		harness.WriteFiles(t, systemOf(n), map[string]string{"upper/.keep": "", "work/.keep": "", "kernel": "99.1.0\n"})
 		n.Argv = append([]string{"unshare", "--mount", "sh", "-c", script, systemOf(n)}, n.Argv...)
 	}
 	c.Restart(c.Nodes...)
@@ -282,6 +282,12 @@ func metricsOf(t *testing.T, c *harness.Cluster, n *dev.Node) string {
 // The app counts in its cache, so a lost key and an older value both show.
 func TestAChangeOfKernelKeepsTheKeys(t *testing.T) {
 	t.Parallel()
+	t.Run("to one that cannot run the images", func(t *testing.T) { changeKernel(t, "98.1.0", false) })
+	t.Run("to a patched one", func(t *testing.T) { changeKernel(t, "99.1.1", true) })
+}
+
+func changeKernel(t *testing.T, release string, keepsMemory bool) {
+	t.Parallel()
 	c := startUpdatable(t, "--renew-within", "10s")
 	folder := harness.NodeApp(t, nil)
 	for _, name := range []string{"sleeper", "hello"} {
@@ -295,19 +301,43 @@ func TestAChangeOfKernelKeepsTheKeys(t *testing.T) {
 		c.GetPatiently(c.Live(), "hello", "/").JSON(t, &got)
 		visits++
 		require.Equal(t, [2]int{visits, visits}, [2]int{got.Cache, got.Database})
+		if keepsMemory {
+			require.Equal(t, counters{visits, visits, visits}, got)
+		}
 	}
 	for _, n := range c.Nodes {
 		c.Tidewell("prepare-reboot", n.Name)
 		visit()
 		n.Stop(c.Context())
 		visit()
-		harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "second\n"})
+		harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": release + "\n"})
 		c.Restart(n)
 		visit()
 	}
-	c.Eventually("the sleeper has images again", func() bool {
+	if keepsMemory {
+		requireVisit(t, c, "sleeper", "image", counters{2, 2, 2})
+		return
+	}
+	c.Eventually("the sleeper has images again, and says why it has booted", func() bool {
 		status := c.Status("sleeper")
-		return status.State == app.Asleep && status.Parts[app.Cache] == app.Asleep
+		return status.State == app.Asleep && status.Parts[app.Cache] == app.Asleep && strings.Contains(status.Details[app.Web].Note, "saved on kernel 99.1")
 	})
 	requireVisit(t, c, "sleeper", "image", counters{1, 2, 2})
+}
+
+func TestKeysThatWereSavedForARebootAreNotLoadedOnceTheCacheHasRun(t *testing.T) {
+	t.Parallel()
+	c := startUpdatableWith(t, harness.Options{Nodes: 1})
+	n := c.Nodes[0]
+	c.Deploy("hello", harness.NodeApp(t, nil))
+	requireVisit(t, c, "hello", "", counters{1, 1, 1})
+	c.Tidewell("prepare-reboot", n.Name)
+	c.Restart(n)
+	requireVisit(t, c, "hello", "image", counters{2, 2, 2})
+	c.Sleep("hello")
+	harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "98.1.0\n"})
+	c.Restart(n)
+	var got counters
+	c.GetPatiently(n, "hello", "/").JSON(t, &got)
+	require.Equal(t, [2]int{1, 3}, [2]int{got.Cache, got.Database})
 }

@@ -1,6 +1,7 @@
 package image
 
 import (
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
@@ -42,7 +43,9 @@ type SealedPart struct {
 	DeviceName string `cbor:"7,keyasint,omitempty"`
 	// TrustsProxy says that the app's image has booted with the proxy's address in its environment.
 	TrustsProxy bool `cbor:"20,keyasint,omitempty" level:"5,optional"`
-	// DataFormat names the format of a DataOnly image's file.
+	// SpareData, unless zero, is a file to boot from should Image's process be unable to run. It lies beside Image, is no older, and is spent with it.
+	SpareData Ref `cbor:"72,keyasint,omitzero" level:"7,optional"`
+	// DataFormat names the format of that file, or of a DataOnly image's.
 	DataFormat string `cbor:"51,keyasint,omitempty" level:"5,optional"`
 	// ShunnedDevices are the numbers that the part's temporary folders must not get.
 	ShunnedDevices []uint64 `cbor:"61,keyasint,omitempty" level:"5,optional"`
@@ -68,6 +71,24 @@ func (s Sealed) RunsOn(p platform.Platform) bool {
 		}
 	}
 	return true
+}
+
+// IsOfUseOn reports whether the stack would wake on p, or else boot there with the data that was saved for that case.
+func (s Sealed) IsOfUseOn(p platform.Platform) bool {
+	return !s.Parts[app.Cache].SpareData.IsZero() || s.RunsOn(p)
+}
+
+// Images lists all that the part has stored.
+func (s SealedPart) Images() []Ref {
+	return slices.DeleteFunc([]Ref{s.SpareData, s.Image}, Ref.IsZero)
+}
+
+// WithoutProcess returns what is left to boot from when the process cannot run.
+func (s SealedPart) WithoutProcess() SealedPart {
+	if s.SpareData.IsZero() {
+		return s
+	}
+	return SealedPart{Image: s.SpareData, DataOnly: true, DataFormat: s.DataFormat}
 }
 
 // CheckPlatform says why the image cannot run on p, if both platforms are known.

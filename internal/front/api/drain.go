@@ -34,22 +34,26 @@ func (a *API) namedNode(r *http.Request) (member.Node, error) {
 	return node, nil
 }
 
+type rebootOrder struct {
+	Stop bool `cbor:"1,keyasint,omitempty"`
+}
+
 func (a *API) prepareReboot(w http.ResponseWriter, r *http.Request) error {
 	node, err := a.namedNode(r)
 	if err != nil {
 		return err
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
-		stopped, err := peer.Call[int](r.Context(), a.peers, node.ID, prepareRebootCall, struct{}{})
+		saved, err := peer.Call[int](r.Context(), a.peers, node.ID, prepareRebootCall, rebootOrder{Stop: r.URL.Query().Has("stop")})
 		if err == nil {
-			fmt.Fprintf(events.Stderr(), "%s: %d apps stopped\n", node.Name, stopped)
+			fmt.Fprintf(events.Stderr(), "%s: %d apps saved\n", node.Name, saved)
 		}
 		return client.End{}, err
 	})
 }
 
-func (a *API) servePrepareReboot(ctx context.Context, _ peer.ID, _ struct{}) (int, error) {
-	return verb.PrepareReboot(ctx, a.Stacks)
+func (a *API) servePrepareReboot(ctx context.Context, _ peer.ID, order rebootOrder) (int, error) {
+	return verb.PrepareReboot(ctx, a.Stacks, order.Stop)
 }
 
 func (a *API) drain(w http.ResponseWriter, r *http.Request) error {

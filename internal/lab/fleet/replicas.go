@@ -74,7 +74,7 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 func (p *player) prepareReboot(ctx context.Context) {
 	var calls errgroup.Group
 	for _, n := range p.Nodes {
-		calls.Go(func() error { return p.api.PrepareReboot(ctx, n.Name, io.Discard) })
+		calls.Go(func() error { return p.api.StopForReboot(ctx, n.Name, io.Discard) })
 	}
 	if err := calls.Wait(); err != nil { // its later sleeps are stops all the same
 		fmt.Fprintln(p.progress, "prepare for a reboot:", err)

@@ -77,7 +77,7 @@ func TestAStackThatIsDestroyedMeanwhileFailsNoPreparationForAReboot(t *testing.T
 				}
 				go func() { destroyed = verb.Destroy(home.Ctx, managerOf(home), stackID) }()
 				l.Sleep(lead)
-				_, prepared = verb.PrepareReboot(home.Ctx, managerOf(home))
+				_, prepared = verb.PrepareReboot(home.Ctx, managerOf(home), false)
 				l.Sleep(2 * time.Minute)
 			})
 			assert.NoError(t, destroyed, "awake: %v, lead: %v", awake, lead)

@@ -247,7 +247,7 @@ func (l *plannedRun) prepareReboot(p caller) {
 	defer cancel()
 	defer l.mustEnd("preparation for a reboot", endless)()
 	defer l.evictions.begin(p.Process)()
-	_, err := verb.PrepareReboot(ctx, managerOf(p.Process))
+	_, err := verb.PrepareReboot(ctx, managerOf(p.Process), true)
 	l.Notef("node %d is prepared for a reboot: %v", p.ID, err)
 }
 

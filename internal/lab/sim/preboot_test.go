@@ -25,7 +25,7 @@ func TestAStackThatWouldBootIsBootedAhead(t *testing.T) {
 	}
 	reboot := func(l *lifeCycleRun) {
 		home := l.Node(1).Process()
-		if _, err := verb.PrepareReboot(home.Ctx, managerOf(home)); err != nil {
+		if _, err := verb.PrepareReboot(home.Ctx, managerOf(home), true); err != nil {
 			l.Failf("prepare: %v", err)
 		}
 	}

@@ -35,7 +35,7 @@ func NeedsOf(state Hint, records []core.Record) (Needs, error) {
 // Images lists those of one part.
 func (n Needs) Images(part app.Part) (images []image.Ref) {
 	for _, sealed := range n.Seals {
-		images = append(images, sealed.Parts[part].Image)
+		images = append(images, sealed.Parts[part].Images()...)
 	}
 	return images
 }

@@ -85,6 +85,9 @@ func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) b
 	if web := state.Sealed.Parts[app.Web]; !state.HasImage(app.Web) {
 		return state.Failure != "" || web.Note == host.RenewalNote && web.Version == release.Version
 	}
+	if m.Platform != nil && !state.Sealed.RunsOn(m.Platform(m.Peers.Self())) && m.Runner.Has(id, state.Sealed) {
+		return true // it would boot here, with its cache's spare keys
+	}
 	// As after a new kernel. A replica that is away may yet run them.
 	isAway := func(node peer.ID) bool { return b.Lost(node, 0) }
 	return !m.Runner.Has(id, state.Sealed) && !slices.ContainsFunc(m.Replicas(id), isAway) && m.Keeper.FindHolder(ctx, id, state) == 0

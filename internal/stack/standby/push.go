@@ -43,7 +43,7 @@ func (k *Keeper) StandbyOf(id app.ID, state ledger.State) peer.ID {
 }
 
 func (k *Keeper) canRun(node peer.ID, state ledger.State) bool {
-	return k.Platform == nil || state.Sealed.RunsOn(k.Platform(node))
+	return k.Platform == nil || state.Sealed.IsOfUseOn(k.Platform(node))
 }
 
 // pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.
@@ -58,6 +58,11 @@ func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
 		if at := slices.Index(nodes, node); at >= 0 {
 			nodes[0], nodes[at] = node, nodes[0]
 			break
+		}
+	}
+	if k.Platform != nil { // one that could only boot it is not the first
+		if at := slices.IndexFunc(nodes, func(node peer.ID) bool { return state.Sealed.RunsOn(k.Platform(node)) }); at > 0 {
+			nodes[0], nodes[at] = nodes[at], nodes[0]
 		}
 	}
 	lagging := slices.DeleteFunc(k.Groups.Lagging(directory.GroupID(id)), func(node peer.ID) bool { return !slices.Contains(nodes, node) })

@@ -63,6 +63,8 @@ type imageName struct {
 	Part  app.Part      `cbor:"2,keyasint"`
 	Ref   image.Ref     `cbor:"3,keyasint"`
 	Block image.BlockID `cbor:"4,keyasint,omitempty"`
+	// Beside is the image of the same part and seal that was sent before this one, if any.
+	Beside image.Ref `cbor:"8,keyasint,omitzero"`
 }
 
 // copyHeader opens a copy. Hurried says that requests are held for it.
@@ -196,7 +198,7 @@ func (c *Copier) tidyAfter(ctx context.Context, name imageName) error {
 		return err
 	}
 	dir := c.ImageDir(name.ID, name.Part)
-	if err := image.Prune(dir, append(needs.Images(name.Part), name.Ref)...); err != nil {
+	if err := image.Prune(dir, append(needs.Images(name.Part), name.Ref, name.Beside)...); err != nil {
 		return err
 	}
 	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))
@@ -233,7 +235,7 @@ func (c *Copier) Compact(ctx context.Context, id app.ID, sealed host.Sealed) err
 
 // FetchBlock gets one block of an image from whichever other node has it.
 func (c *Copier) FetchBlock(ctx context.Context, id app.ID, part app.Part, ref image.Ref, block image.BlockID, from []peer.ID) ([]byte, error) {
-	return AskOthers(ctx, c.Peers, from, blockCall, imageName{id, part, ref, block})
+	return AskOthers(ctx, c.Peers, from, blockCall, imageName{ID: id, Part: part, Ref: ref, Block: block})
 }
 
 // AskOthers makes a call on each of the nodes but this one, and returns the first
@@ -262,13 +264,13 @@ func (c *Copier) imageOptions(id app.ID) image.Options {
 // A damaged image does not hold the others up.
 func eachImage(id app.ID, sealed host.Sealed, verb string, do func(imageName) error) (failure error) {
 	for _, part := range []app.Part{app.DB, app.Cache, app.Web} {
-		p := sealed.Parts[part]
-		if p.Image.IsZero() {
-			continue
-		}
-		if err := do(imageName{ID: id, Part: part, Ref: p.Image}); err != nil {
-			if failure = fmt.Errorf("%s the image of %s: %w", verb, part, err); !errors.Is(err, image.ErrUnusable) {
-				break
+		name := imageName{ID: id, Part: part}
+		for _, ref := range sealed.Parts[part].Images() {
+			name.Beside, name.Ref = name.Ref, ref
+			if err := do(name); err != nil {
+				if failure = fmt.Errorf("%s the image of %s: %w", verb, part, err); !errors.Is(err, image.ErrUnusable) {
+					return failure
+				}
 			}
 		}
 	}

@@ -26,12 +26,17 @@ func (v *drainVerb) Run(ctx context.Context, api *client.Client) error {
 
 type prepareRebootVerb struct {
 	Node string `arg:"" help:"The node's name."`
+	Stop bool   `help:"Stop the apps cleanly and keep no images, so that each boots."`
 }
 
 func (v *prepareRebootVerb) Run(ctx context.Context, api *client.Client) error {
-	if err := api.PrepareReboot(ctx, v.Node, os.Stderr); err != nil {
+	prepare := api.PrepareReboot
+	if v.Stop {
+		prepare = api.StopForReboot
+	}
+	if err := prepare(ctx, v.Node, os.Stderr); err != nil {
 		return err
 	}
-	fmt.Println(v.Node, "can be rebooted; until it restarts, its apps boot for each wake")
+	fmt.Println(v.Node, "can be rebooted")
 	return nil
 }

@@ -81,9 +81,15 @@ func (c *Client) Drain(ctx context.Context, node string, out io.Writer) error {
 	return err
 }
 
-// PrepareReboot stops the apps whose home is the node, so that they keep their caches whatever kernel it comes back with.
+// PrepareReboot saves the apps whose home is the node, so that they keep their caches whatever kernel it comes back with.
 func (c *Client) PrepareReboot(ctx context.Context, node string, out io.Writer) error {
 	_, err := c.watch(ctx, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/prepare-reboot", nil, out)
+	return err
+}
+
+// StopForReboot is PrepareReboot, but stops the apps cleanly and keeps no images.
+func (c *Client) StopForReboot(ctx context.Context, node string, out io.Writer) error {
+	_, err := c.watch(ctx, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/prepare-reboot?stop", nil, out)
 	return err
 }
 
