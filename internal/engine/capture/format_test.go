@@ -77,7 +77,7 @@ func TestAnImageIsJudgedByTheMachineThatItRecords(t *testing.T) {
 		require.EqualValues(t, 2, encoded[0], "the version that every release reads")
 		saved, err = decodeTree(encoded)
 		require.NoError(t, err)
-		_, err = saved.checkMachine()
+		_, err = saved.fitToMachine()
 		return err
 	}
 	require.NoError(t, check(func(m *platform.Machine) { m.Kernel, m.Flags = m.Kernel+" patched", m.Flags+" md_clear2" }))
@@ -96,7 +96,7 @@ func TestAnImageOfAnEarlierReleaseNeedsItsOwnBuild(t *testing.T) {
 		saved := sampleTree(t)
 		saved.Machine.Kernel += kernel
 		saved.Machine.CPUFeatures += flags
-		_, err := saved.checkMachine()
+		_, err := saved.fitToMachine()
 		return err
 	}
 	require.NoError(t, check("", ""))

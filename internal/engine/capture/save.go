@@ -69,7 +69,7 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 		return image.Ref{}, unsupported("forks that would take %d MiB with a copy each of the memory that they share", plan.Bytes()>>20)
 	}
 	s.tree.Descriptors.Label, f.shunned = opts.Label, s.tree.Descriptors.ShunnedDevices
-	here, err := platform.ThisMachine()
+	here, err := thisMachine()
 	if err != nil {
 		return image.Ref{}, err
 	} else if err := s.tree.setMachine(here); err != nil {
@@ -79,7 +79,7 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if err != nil {
 		return image.Ref{}, err
 	}
-	if f.platform = platform.Here(); s.tree.outgrowsVersion2() {
+	if f.platform = here.Platform(); s.tree.outgrowsVersion2() {
 		f.platform.Build = platform.Upgraded(f.platform.Build)
 	}
 	ref, err := plan.Write(ctx, opts.Dir, metadata, opts.MemoryBytes, opts.Image)

@@ -19,7 +19,7 @@ type Platform struct {
 type Traits struct {
 	// Series is the kernel's major and minor version, by which programs have found their system calls.
 	Series Series `cbor:"1,keyasint"`
-	// VDSO stands for the code that the kernel maps into each process. Programs keep its functions' addresses.
+	// VDSO stands for the code that the kernel maps into each process. Programs keep its functions' addresses, so another takes a bridge.
 	VDSO uint64 `cbor:"2,keyasint"`
 	// StateBytes is the size of the XSAVE area. The dynamic loader has sized its buffers by it.
 	StateBytes uint32 `cbor:"3,keyasint"`
@@ -55,10 +55,8 @@ func (p Platform) Check(saved Platform) error {
 		return fmt.Errorf("it was saved on a CPU whose XSAVE area has %d bytes, and this one's has %d", then.StateBytes, now.StateBytes)
 	case then.StateLayout != now.StateLayout:
 		return errors.New("it was saved on a CPU of another vendor, or with another layout of its XSAVE area or signal frames")
-	case then.Series != now.Series:
+	case then.Series > now.Series:
 		return fmt.Errorf("it was saved on kernel %v, and this is %v", then.Series, now.Series)
-	case then.VDSO != now.VDSO:
-		return errors.New("it was saved on a kernel with another vDSO")
 	}
 	for i, word := range featureWords {
 		if lacking := then.Features[i] &^ now.Features[i]; lacking != 0 {

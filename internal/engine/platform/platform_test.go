@@ -23,8 +23,8 @@ func TestWhichImagesRun(t *testing.T) {
 		"a smaller area":    {func(t *Traits) { t.StateBytes = 576 }, "XSAVE"},
 		"another layout":    {func(t *Traits) { t.StateLayout++ }, "layout"},
 		"an earlier series": {func(t *Traits) { t.Series = 6009 }, "kernel 6.12, and this is 6.9"},
-		"a later series":    {func(t *Traits) { t.Series = 7003 }, "kernel 6.12"},
-		"another vDSO":      {func(t *Traits) { t.VDSO++ }, "vDSO"},
+		"a later series":    {func(t *Traits) { t.Series = 7003 }, ""},
+		"another vDSO":      {func(t *Traits) { t.VDSO++ }, ""},
 	} {
 		here := Platform{Build: 20, Traits: saved.Traits}
 		if tc.change(&here.Traits); tc.why == "" {
