@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +14,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/repair"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
@@ -53,6 +56,41 @@ func TestANewNodeGetsItsZonesHeavyReplicas(t *testing.T) {
 	})
 	calm()
 	requireOnly(nodes[:4], apps...)
+}
+
+func TestOnlyReplicasWithoutImagesCrossToAnotherPlatform(t *testing.T) {
+	nodes := newNodes(t, 5)
+	free, err := statefile.FreeBytes(filepath.Dir(nodes[0].cfg.Dir))
+	require.NoError(t, err)
+	for i, n := range nodes {
+		n.cfg.Platform.Build = uint64(10 + i/3*10)
+		n.cfg.Weigh = func(app.ID) placement.Weight { return placement.Weight{Bytes: free / 20} }
+		n.cfg.Hooks.Use = func(id app.ID) repair.Use {
+			if strings.HasPrefix(id.Name(), "imaged") {
+				return repair.SleepsHere
+			}
+			return repair.OnlyVotes
+		}
+	}
+	start(nodes[:3]...)
+	want := map[string]int{}
+	for i := range 3 {
+		want[fmt.Sprint("imaged-", i)], want[fmt.Sprint("bare-", i)] = 0, 1
+	}
+	for name := range want {
+		nodes[0].write(nodes[0].deploy(name).ID, "grows")
+	}
+	start(nodes[3:]...)
+	eventually(t, func(c *assert.CollectT) {
+		crossed := map[string]int{}
+		for name := range want {
+			now, err := nodes[0].Directory.Lookup(t.Context(), name)
+			require.NoError(c, err)
+			require.Len(c, now.Replicas, 3)
+			crossed[name] = len(slices.DeleteFunc(slices.Clone(now.Replicas), func(id peer.ID) bool { return id != nodes[3].id() && id != nodes[4].id() }))
+		}
+		require.Equal(c, want, crossed)
+	})
 }
 
 // keepChanging makes news of a node more often than load must be uneven for, as there is in any large fleet.

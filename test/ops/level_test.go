@@ -90,6 +90,12 @@ func TestARollingUpgradeAcrossTheFirstLevelLosesNoRequestAndNoImage(t *testing.T
 	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
 }
 
+func TestARollingUpgradeFromNodesThatKnowOnlyBuildsLosesNoImage(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "53947997")})
+	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
+}
+
 func TestAnAppHasOneHomeOnNodesOfBothLevels(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1")})

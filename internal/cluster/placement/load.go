@@ -99,12 +99,12 @@ func exceeds(from, to gauge) bool {
 }
 
 // Lighter returns the nodes that the first one exceeds in some measure, and that could take its replicas.
-// None is of another platform, where a replica's images would be of no use, or of an earlier release.
+// None is of an earlier release.
 func Lighter(nodes []member.Neighbour) (targets []member.Neighbour) {
 	self := nodes[0]
 	for _, n := range nodes[1:] {
 		from, to := gauges(self), gauges(n)
-		if self.IsWeighed() && n.IsWeighed() && n.Health == member.Up && !n.Draining && !n.Cramped && n.RunsImagesOf(self.Node) && n.Level >= self.Level &&
+		if self.IsWeighed() && n.IsWeighed() && n.Health == member.Up && !n.Draining && !n.Cramped && n.Level >= self.Level &&
 			(exceeds(from[replicas], to[replicas]) || exceeds(from[bytes], to[bytes]) || exceeds(from[wakes], to[wakes])) {
 			targets = append(targets, n)
 		}

@@ -42,8 +42,8 @@ func TestNewStacksAvoidBytesAndWakes(t *testing.T) {
 }
 
 func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
-	older, otherPlatform, starting := loaded(2, 0, 0, 0), loaded(2, 0, 0, 0), loaded(2, 0, 0, 0)
-	older.Level, otherPlatform.Build, starting.Cores = 4, 7, 0
+	older, starting := loaded(2, 0, 0, 0), loaded(2, 0, 0, 0)
+	older.Level, starting.Cores = 4, 0
 	for name, tc := range map[string]struct {
 		from, to member.Neighbour
 		weight   Weight
@@ -58,7 +58,6 @@ func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 		"or over half the difference": {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 20 << 30}, false},
 		"many wakes":                  {loaded(1, 100, 0, 80), loaded(2, 100, 0, 20), Weight{Wakes: 1}, true},
 		"to an earlier release":       {loaded(1, 200, 0, 0), older, Weight{}, false},
-		"to another platform":         {loaded(1, 200, 0, 0), otherPlatform, Weight{}, false},
 		"to a node yet to weigh":      {loaded(1, 200, 0, 0), starting, Weight{}, false},
 	} {
 		_, relief := Shed(tc.from, Lighter([]member.Neighbour{tc.from, tc.to}), tc.weight, func(member.Node) bool { return true })

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewell/internal/app"
@@ -74,13 +75,20 @@ func (s *survey) planEvening(id group.ID, n *note, v voters) job {
 	}
 	stack, _ := directory.StackOf(id)
 	others := without(v.kept, s.self)
+	mayCross := sync.OnceValue(func() bool { return len(others) == 2 && s.mayCrossPlatforms(stack, others) })
 	to, relief := placement.Shed(s.own, s.lighter, s.WeightOf(stack), func(c member.Node) bool {
-		return !slices.Contains(placement.IDs(others), c.ID) && placement.Overlap(others, c) <= placement.Overlap(others, s.node) && time.Now().After(n.passedOver[c.ID])
+		return !slices.Contains(placement.IDs(others), c.ID) && placement.Overlap(others, c) <= placement.Overlap(others, s.node) && time.Now().After(n.passedOver[c.ID]) &&
+			(c.RunsImagesOf(s.node) || mayCross())
 	})
 	if relief == 0 {
 		return job{}
 	}
 	return job{why: "even out load", change: change{Old: s.self, Fresh: to}, leave: true, relief: relief}
+}
+
+// mayCrossPlatforms reports whether this node's replica can go where its images would not run: it has none, and the other two can be home and standby without it.
+func (s *survey) mayCrossPlatforms(stack app.ID, others []member.Node) bool {
+	return others[0].RunsImagesOf(others[1]) && others[1].RunsImagesOf(others[0]) && (s.Use == nil || s.Use(stack) == OnlyVotes)
 }
 
 // awaitNewLoads keeps the next move from going by the loads before this one. A replica is deleted some time after it has left its group.

@@ -96,7 +96,11 @@ func (s SealedPart) CheckPlatform(p platform.Platform) error {
 	if s.Image.IsZero() || s.Build == 0 || p.Build == 0 {
 		return nil
 	}
-	return p.Check(platform.Platform{Build: s.Build, Traits: s.Traits})
+	saved := platform.Platform{Build: s.Build, Traits: s.Traits}
+	if saved.Build == platform.Upgraded(p.Build) { // see NeedsUpgraded
+		saved.Build = p.Build
+	}
+	return p.Check(saved)
 }
 
 // HasProcess reports whether the part can wake, and need not boot.

@@ -47,7 +47,7 @@ func (p Platform) Check(saved Platform) error {
 	now, then := p.Traits, saved.Traits
 	switch {
 	case now == Traits{} || then == Traits{}:
-		if saved.Build != p.Build && saved.Build != Upgraded(p.Build) {
+		if saved.Build != p.Build {
 			return errOtherBuild
 		}
 		return nil

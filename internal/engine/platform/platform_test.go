@@ -40,7 +40,6 @@ func TestBesideAnEarlierReleaseOnlyTheBuildCounts(t *testing.T) {
 	earlier, other := Platform{Build: current.Build}, Platform{Build: current.Build + 7}
 	require.True(t, current.CanRun(earlier))
 	require.True(t, earlier.CanRun(current))
-	require.True(t, current.CanRun(Platform{Build: Upgraded(current.Build)}))
 	require.False(t, current.CanRun(other))
 	require.False(t, other.CanRun(current))
 }
