@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/store/room"
 )
@@ -41,7 +42,7 @@ func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.
 
 // RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.
 // A disk that has failed could take no image, so it is not left this way.
-func (m *Manager) RoomierHome(id app.ID) peer.ID {
+func (m *Manager) RoomierHome(ctx context.Context, id app.ID) peer.ID {
 	state, err := m.Peek(id)
 	free := m.ownDiskFree()
 	if err != nil || state.Owner != m.self || state.Destroyed || state.Open && !m.Active(id) ||
@@ -49,7 +50,7 @@ func (m *Manager) RoomierHome(id app.ID) peer.ID {
 		return 0
 	}
 	roomy := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return room.IsShort(state.HeldBytes(), m.freeIfUp(node)) })
-	if len(roomy) == 0 {
+	if len(roomy) == 0 || !m.othersKeepUp(ctx, id) {
 		return 0
 	}
 	standby := m.Keeper.StandbyOf(id, state.State)
@@ -62,4 +63,14 @@ func (m *Manager) RoomierHome(id app.ID) peer.ID {
 		return 0
 	}
 	return slices.MaxFunc(roomy, func(a, b peer.ID) int { return fitness(a) - fitness(b) })
+}
+
+// othersKeepUp asks the other replicas themselves, since one that has just died is still listed as up.
+func (m *Manager) othersKeepUp(ctx context.Context, id app.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, home.PatienceAsleep)
+	defer cancel()
+	return len(m.Groups.Lagging(directory.GroupID(id))) == 0 && !slices.ContainsFunc(m.otherReplicas(id), func(node peer.ID) bool {
+		_, err := peer.Call[uint64](ctx, m.Peers, node, knownRevisionCall, id)
+		return err != nil
+	})
 }

@@ -100,3 +100,18 @@ func TestAHomeTooShortForTheImagesHandsOverByACleanStop(t *testing.T) {
 	require.Equal(t, before.Cache, a.read(via).Cache)
 	a.write(via)
 }
+
+func TestASleepingStackLeavesAShortHomeWithItsImages(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	short, via := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", short)
+	before := a.writeAndRead(via)
+	a.sleep()
+
+	leaveFree(t, short.Dir, 200<<20)
+	c.Eventually("it has another home", func() bool { return a.owner() != short })
+	c.Tidewell("mark", "shop", "meanwhile")
+	require.Equal(t, before, a.read(via))
+}

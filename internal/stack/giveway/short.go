@@ -3,6 +3,7 @@ package giveway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tidewell/internal/app"
@@ -31,10 +32,14 @@ func (m *Mover) LeaveShortDisk(ctx context.Context, isShort func() bool) {
 			}
 		}
 	}()
-	for wait.For(ctx, diskLook) {
-		for _, id := range m.stacks.ShortHere() {
-			go m.leaveIfShort(ctx, id, m.handOver)
+	for before := []app.ID(nil); wait.For(ctx, diskLook); {
+		now := m.stacks.ShortHere()
+		for _, id := range now {
+			if slices.Contains(before, id) { // a save or a copy that did not fit gives its room back at once
+				go m.leaveIfShort(ctx, id, m.handOver)
+			}
 		}
+		before = now
 	}
 }
 
@@ -56,7 +61,7 @@ func (m *Mover) handOver(ctx context.Context, id app.ID, to peer.ID) error {
 }
 
 func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.Context, app.ID, peer.ID) error) {
-	to := m.stacks.RoomierHome(id)
+	to := m.stacks.RoomierHome(ctx, id)
 	if to == 0 {
 		return
 	}
@@ -66,8 +71,9 @@ func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.C
 	moving, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	rest := leaveMemory
-	switch err := move(moving, id, to); {
-	case err == nil:
+	err := move(moving, id, to)
+	switch state, _ := m.stacks.Peek(id); {
+	case err == nil || state.Owner != 0 && state.Owner != m.stacks.Peers.Self(): // a wake on the standby ends the copy
 		m.logger.Info("stack left a short disk", "stack", id, "to", to)
 	case ctx.Err() != nil || errors.Is(err, stack.ErrSleepCancelled):
 		rest = 0
