@@ -56,3 +56,18 @@ A node with those keys counts as a holder on any platform, or the stack might bo
 
 Three that joined with another build held 0 of 180 replicas after two minutes. Most now count as the same platform. For the rest, a replica crosses if it has no images and the other two can run each other's.
 So they take up to a third of the replicas. Moving more would cost boots or standbys.
+
+## What was seen
+
+One run each, on a busy machine. The rolled build name booted nothing, failed no request and kept every cache, with `prepare-reboot` (587 requests, the longest 0.55 s) and without (593, 0.69 s).
+The three new machines took 20 replicas each.
+
+Under QEMU's emulation, with Debian's cloud kernels:
+
+| Change | Node, Python with its servers, Ruby, Go, Java |
+|---|---|
+| 6.12.100 to 6.12.124, and back | Woke with their memory and the right time |
+| Haswell with MPX, which has a larger XSAVE area | Booted, and `status` gave both sizes |
+| `clearcpuid=rdtscp`, with which the kernel patches its vDSO otherwise | Woke over a bridge |
+
+A later series was not tried with this code. The study's trial of the same jumps woke from 6.12 on 6.18 and then on 7.3, without a JVM or Ruby.
