@@ -29,19 +29,47 @@ func TestAWorkerThatTakesFromNoKnownQueueKeepsItsStackAwake(t *testing.T) {
 	require.WithinDuration(t, time.Now(), s.NextWake(s.context(), time.Time{}), 2*shortestSleep)
 }
 
-func TestEachWorkerNeedsAProcessThatTakesFromBullMQ(t *testing.T) {
-	t.Parallel()
+// obeyScript writes its pid to a file, and then starts a child for each script that is left under its name.
+const obeyScript = `const fs = require("fs"), own = "/tmp/" + process.argv[1];
+fs.writeFileSync(own + ".pid", String(process.pid));
+setInterval(() => {
+	if (!fs.existsSync(own + ".js")) return;
+	require("child_process").spawn(process.execPath, ["-e", fs.readFileSync(own + ".js", "utf8")]);
+	fs.unlinkSync(own + ".js");
+}, 20)`
+
+func obeyingStack(t *testing.T, lines ...string) *testStack {
 	s := puppetStack(t, Options{})
-	s.spec.Release.Workers = []app.Worker{{Name: "one", Argv: []string{"sleep", "infinity"}}, {Name: "two", Argv: []string{"sleep", "infinity"}}}
+	for _, line := range lines {
+		s.spec.Release.Workers = append(s.spec.Release.Workers, app.Worker{Name: line, Argv: []string{"node", "-e", obeyScript, line}})
+	}
 	s.restart()
 	s.eval("1")
-	s.plant() // an empty queue q, which is cQ== in base64
 	s.setUptime(time.Hour)
+	return s
+}
+
+func (s *testStack) pidOfLine(line string) (pid string) {
+	eventually(s.t, "the worker runs", func() bool {
+		pid = s.eval(fmt.Sprintf(`try { +require("fs").readFileSync("/tmp/%s.pid") } catch { 0 }`, line))
+		return pid != "0"
+	})
+	return pid
+}
+
+func TestEachWorkerNeedsAProcessThatTakesFromBullMQ(t *testing.T) {
+	t.Parallel()
+	s := obeyingStack(t, "one", "two")
+	s.plant() // an empty queue q, which is cQ== in base64
 	clients := 0
-	connect := func(inChild bool, names ...string) {
+	connect := func(line string, names ...string) {
 		code := fmt.Sprintf(`for (const name of "%s".split(" ")) require("net").connect(6379, "127.0.0.1").write("CLIENT SETNAME " + name + "\r\nBZPOPMIN m 0\r\n")`, strings.Join(names, " "))
-		if inChild {
+		switch line {
+		case "server":
+		case "server's child":
 			code = fmt.Sprintf(`require("child_process").spawn(process.execPath, ["-e", %q])`, code)
+		default:
+			code = fmt.Sprintf(`require("fs").writeFileSync("/tmp/next", %q); require("fs").renameSync("/tmp/next", "/tmp/%s.js")`, code, line)
 		}
 		s.eval(code + "; 0")
 		clients += len(names)
@@ -49,25 +77,54 @@ func TestEachWorkerNeedsAProcessThatTakesFromBullMQ(t *testing.T) {
 			return strings.Contains(s.redis("INFO").String(), fmt.Sprint("blocked_clients:", clients))
 		})
 	}
-	connect(true, "bull:cQ==", "bull:cQ==")
-	connect(true, "bull:cQ==:qe", "bull:b3RoZXI=")
-	connect(false, "bull:cQ==")
-	require.Contains(t, s.work(), "a worker's jobs", "one process, a listener, another library and the server are not two workers")
-	connect(true, "bull:cQ==:w:mailer")
+	connect("one", "bull:cQ==", "bull:cQ==")
+	connect("two", "bull:cQ==:qe", "bull:b3RoZXI=")
+	require.Contains(t, s.work(), "a worker's jobs", "a listener and another library take no jobs")
+	for _, line := range []string{"one", "server", "server's child"} {
+		connect(line, "bull:cQ==")
+		require.Contains(t, s.work(), "a worker's jobs", "a process of %s stands in for two", line)
+	}
+	connect("two", "bull:cQ==:w:mailer")
+	require.Empty(t, s.work())
+	s.sleep()
+	s.eval("1")
+	s.redis("PING")
+	s.setUptime(time.Hour)
+	require.Empty(t, s.work(), "the lines are known after a wake")
+}
+
+func TestASidekiqVouchesOnlyForTheLineThatStartedIt(t *testing.T) {
+	t.Parallel()
+	s := obeyingStack(t, "worker", "clock")
+	s.plant()
+	report := func(name, pid string) {
+		thread, err := s.Dial(s.context(), app.Cache)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = thread.Close() })
+		_, err = fmt.Fprint(thread, "BRPOP queue:default 0\r\n")
+		require.NoError(t, err)
+		require.NoError(t, s.redis("HSET", name, "info", `{"concurrency":1,"pid":`+pid+`}`).Err())
+		require.NoError(t, s.redis("SADD", "processes", name).Err())
+		eventually(t, "Sidekiq is idle", func() bool { return !strings.Contains(s.work(), "Sidekiq") })
+	}
+	report("first", s.pidOfLine("worker"))
+	for name, pid := range map[string]string{"second": s.pidOfLine("worker"), "server's": s.eval("process.pid"), "ended": "99999"} {
+		report(name, pid)
+		require.Contains(t, s.work(), "a worker's jobs", name)
+	}
+	report("clock's", s.pidOfLine("clock"))
 	require.Empty(t, s.work())
 }
 
 func TestSidekiqCronIsReadInEachOfItsNamespaces(t *testing.T) {
 	t.Parallel()
-	s := workerStack(t)
-	s.setUptime(time.Hour)
-	s.plant("SADD processes one", `HSET one info {"concurrency":1}`, "SADD cron_jobs:billing cron_job:billing:report")
+	s := obeyingStack(t, "worker")
+	s.plant("SADD processes one", `HSET one info {"concurrency":1,"pid":`+s.pidOfLine("worker")+`}`, "SADD cron_jobs:billing cron_job:billing:report")
 	thread, err := s.Dial(s.context(), app.Cache)
 	require.NoError(t, err)
 	defer thread.Close()
 	_, err = fmt.Fprint(thread, "BRPOP queue:default 0\r\n")
 	require.NoError(t, err)
-	s.setSleepAnyway(false)
 	eventually(t, "Sidekiq is idle, and vouches for the worker", func() bool { return s.work() == "" })
 
 	due := time.Now().UTC().Add(2 * time.Hour).Truncate(time.Hour)

@@ -66,15 +66,16 @@ func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process)
 		return found
 	}
 	takers := queues.Workers{Count: workers, Since: since, Zone: zone, PortOwners: func() map[int][]int { return nil }}
-	if web := running[app.Web]; web != nil {
-		takers.PortOwners, takers.ServerPort = web.cell.PortOwners, web.Port
+	web := running[app.Web]
+	if web != nil {
+		takers.PortOwners = web.cell.PortOwners
 	}
 	outlook, err := a.in.cache.readQueues(ctx, takers)
 	if found.job = outlook.Running; err != nil { // what was not read may be a job
 		found.job = "the job queues could not be read in full: " + err.Error()
 	}
 	unfinished := slices.DeleteFunc(a.in.Workers(), func(w app.WorkerStatus) bool { return w.State == "finished" })
-	if len(unfinished) > outlook.Takers {
+	if len(unfinished) > 0 && (web == nil || web.workersWith(outlook.Takers) < len(unfinished)) {
 		outlook.Unforeseen = "the node cannot tell when a worker's jobs are due"
 	}
 	if outlook.Unforeseen != "" && len(unfinished) > 0 && !sleepsAnyway {

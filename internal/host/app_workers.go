@@ -54,6 +54,25 @@ func (in *Instance) Workers() (workers []app.WorkerStatus) {
 	return workers
 }
 
+// workersWith counts the workers that have one of the pids among their own processes.
+func (p *process) workersWith(pids []int) int {
+	parents, supervises := map[int]int{}, map[int]bool{}
+	for member := range p.cell.Members() {
+		pid, parent := member.PIDs()
+		parents[pid], supervises[pid] = parent, service.IsSupervisor(member.Title())
+	}
+	workers := map[int]bool{}
+	for _, pid := range pids {
+		for steps := len(parents); steps > 0 && pid != 0 && !supervises[pid]; steps-- { // a pid that is used again could close a loop
+			pid = parents[pid]
+		}
+		if supervises[pid] {
+			workers[pid] = true
+		}
+	}
+	return len(workers)
+}
+
 // Logf adds a line from the platform to the app's log.
 func (in *Instance) Logf(format string, args ...any) { in.log.Printf(format, args...) }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -28,8 +27,8 @@ func (r *reader) bullWorkers(ctx context.Context) error {
 		if owners == nil {
 			owners = r.workers.PortOwners()
 		}
-		if pids := owners[portOf(client)]; len(pids) > 0 && !slices.Contains(owners[r.workers.ServerPort], pids[0]) {
-			r.bullProcesses[pids[0]] = true
+		if pids := owners[portOf(client)]; len(pids) > 0 {
+			r.Takers = append(r.Takers, pids[0])
 		}
 	}
 	return err

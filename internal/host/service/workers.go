@@ -32,6 +32,12 @@ func IsSidekiq(title string) bool { return sidekiqTitle.MatchString(title) }
 //go:embed workers.sh
 var workersScript string
 
+// IsSupervisor reports whether a process is a shell of workers.sh. Each worker's command is the child of one of its own.
+// It goes by the script's first words, which images of earlier releases have too.
+func IsSupervisor(title string) bool {
+	return strings.Contains(title, "\x00-c\x00# The start of an app that has workers.")
+}
+
 // withWorkers returns a command that leaves the workers under supervision, and becomes the server.
 func withWorkers(server []string, workers []app.Worker) []string {
 	if len(workers) == 0 {
