@@ -26,7 +26,7 @@ func TestOnlyDirectDependenciesForProductionCount(t *testing.T) {
 		for _, text := range []string{sample.text, "\ufeff" + strings.ReplaceAll(sample.text, "\n", "\r\n")} {
 			files := fstest.MapFS{"srv/" + sample.name: {Data: []byte(text)}}
 			require.Equal(t, sample.want, strings.Join(In(files, "srv", false), " "), text)
-			require.Empty(t, In(files, ".", false))
+			require.Empty(t, In(files, "other", false))
 		}
 	}
 }
@@ -35,6 +35,31 @@ func TestAQueueThatTheNodeReadsCountsOnlyWithoutWorkers(t *testing.T) {
 	files := fstest.MapFS{"Gemfile": {Data: []byte("gem 'sidekiq'\ngem 'sidekiq-cron'\n")}}
 	require.Equal(t, []string{"sidekiq"}, In(files, ".", false))
 	require.Empty(t, In(files, ".", true))
+}
+
+func TestAQueueThatTheNodeDoesNotReadCountsWithOrWithoutWorkers(t *testing.T) {
+	files := fstest.MapFS{
+		"requirements.txt": {Data: []byte("celery[redis]\nhuey\nDjango_Q2\nrq\ndramatiq\n")},
+		"Gemfile":          {Data: []byte("gem 'resque'\ngem 'delayed_job_active_record'\n")},
+	}
+	for _, hasWorkers := range []bool{false, true} {
+		require.Equal(t, "celery delayed_job_active_record django-q2 dramatiq huey resque rq", strings.Join(In(files, ".", hasWorkers), " "))
+	}
+}
+
+func TestManifestsInTheAppsOwnFoldersCount(t *testing.T) {
+	for folder, counts := range map[string]bool{
+		"server": true, "packages/@shop/jobs": true, "apps/[x]/services/api": true, "a/b/c/d/e": false,
+		"node_modules/x": false, "server/node_modules/x": false, "vendor/x": false, ".venv/x": false, "env/lib/site-packages/x": false, "examples/x": false,
+	} {
+		for _, sample := range samples {
+			found := In(fstest.MapFS{folder + "/" + sample.name: {Data: []byte(sample.text)}}, ".", false)
+			require.Equal(t, map[bool]string{true: sample.want}[counts], strings.Join(found, " "), folder)
+		}
+	}
+	files := fstest.MapFS{"api/requirements/production.txt": {Data: []byte("huey")}, "jobs/package.json": {Data: []byte(`{"dependencies": {"bullmq": "5"}}`)}}
+	require.Equal(t, []string{"bullmq", "huey"}, In(files, ".", false))
+	require.Equal(t, []string{"huey"}, In(files, ".", true))
 }
 
 func TestIncludedRequirementsAreFollowed(t *testing.T) {
