@@ -9,4 +9,7 @@ Status: fixed. Rank B.
 **Fix.** The shim adds the last reading before a sleep to all later ones. It knows a sleep by the clocks' new offsets, or by a reading that has run back.
 Time between the last reading and the sleep is lost, so the count is low, but never falls. `process.resourceUsage()` is left as it is, and an image from before the fix keeps its old shim until it boots.
 
-**Tests.** `TestNodesProcessorTimeGoesOnAfterASleep`.
+A thread or a child with its own `env` did not inherit `NODE_OPTIONS`, and still crashed. The shim now adds itself there. It does so only for `node` itself, and not under the permission model:
+another program may run Node where the shim's file cannot be read, and that Node would not start. Children of `spawnSync` and its kind are left as they are.
+
+**Tests.** `TestNodesProcessorTimeGoesOnAfterASleep`, and `internal/host/node_shim_test.go`.
