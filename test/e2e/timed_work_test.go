@@ -53,6 +53,10 @@ func TestAnAppWithASchedulerStaysAwakeUntilItIsLetSleep(t *testing.T) {
 	c.Deploy(name, schedulerFolder(t, "node-cron"), "--sleep-anyway")
 	awaitState(c, name, app.Asleep)
 	require.Zero(t, c.Status(name).NextWake)
+
+	said, err = c.Command("deploy", name, schedulerFolder(t, "node-cron")).CombinedOutput()
+	require.NoError(t, err, "%s", said)
+	require.Regexp(t, "sleep_anyway is on.*node-cron.*skipped.*--sleep-anyway=false", string(said), "the setting outlives the deploy that gave it")
 }
 
 func TestAnAppWithASchedulerComesBackUnasked(t *testing.T) {

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"path"
+	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/app/schedulers"
@@ -32,14 +34,17 @@ func (a *API) findSchedulers(ctx context.Context, id app.ID, r app.Release) ([]s
 	return schedulers.In(files.FS(), folder, len(r.WithOff().Workers) > 0), nil
 }
 
-// explainAwake tells the user what keeps the recorded release r from sleeping.
+// explainAwake tells the user what keeps the recorded release r from sleeping, or what it skips in a sleep.
 func explainAwake(planned, r app.Release, out io.Writer) {
 	switch {
 	case planned.StaysAwake() && !r.StaysAwake():
 		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` keeps it awake.\n", planned.Schedulers[0])
 	case r.StaysAwake():
 		fmt.Fprintf(out, "The app stays awake, since %s.\n", r.WhyAwake())
-	case len(r.Workers) > 0 && !r.SleepAnyway:
+	case r.SleepAnyway: // perhaps since an earlier deploy
+		fmt.Fprintf(out, "Since sleep_anyway is on, the timed work of %s is late or skipped while the app sleeps. It stays on until a deploy with --sleep-anyway=false.\n",
+			cmp.Or(strings.Join(r.Schedulers, " and "), "any scheduler, or any worker but Sidekiq's and BullMQ's,"))
+	case len(r.Workers) > 0:
 		fmt.Fprintf(out, "The app stays awake for any worker but Sidekiq's and BullMQ's, since the node cannot tell when its work is due: %s.\n", app.SleepAnywayAdvice)
 	}
 }
