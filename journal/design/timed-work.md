@@ -10,7 +10,7 @@ A nightly job of node-cron's or APScheduler's in a quiet app never met its time.
 | What | How it is known |
 |---|---|
 | A scheduler or a queue in the app's own process | A direct dependency in a manifest, from the list in `internal/app/schedulers` |
-| A worker of another queue, or a `clock:` line | More unfinished workers than processes that are seen to take from Sidekiq or BullMQ |
+| A worker of another queue, or a `clock:` line | An unfinished line with no process of its own that is seen to take from Sidekiq or BullMQ |
 | A sidekiq-cron rule that is not understood | Its text in Redis |
 
 ## Options
@@ -24,9 +24,15 @@ A nightly job of node-cron's or APScheduler's in a quiet app never met its time.
 | Detect at the home, for each new release | Chosen. The list is kept in the release, so that every replica knows whom to revive |
 | Let the folder `/tmp/tidewell` vouch for a worker | The first trial. An app that only holds sleep off makes it too, and has promised nothing about wakes. It is also gone after each boot |
 | Let any BullMQ queue vouch for all workers | The first trial, and wrong both ways. It hid a Celery worker beside it. And a queue with no jobs is not visited, so an idle BullMQ app would not have slept |
+| Compare the count of lines with the count of takers | The second trial. A worker that forks, or a Sidekiq of the web line, [hid a `clock:` line](../runs/testers-of-cc730220.md#timed-work) |
+| Have each line's shell write down its pid | Not built. Images of `53947997` have the old script, and would all have stayed awake |
+| Follow each taker's parents to its line's shell | Chosen. The shell is known by its script's first words. A taker that has left its parent vouches for nobody, which is the safe side |
+| Leave Celery to the rule on worker lines | Wrong: an image's start script runs it from the web line. It and its like are now on the list, so an app that only sends jobs stays awake too |
+| Read the workspaces that a manifest declares | Not built. npm, pnpm, Go and uv each have their own form, and `cd server` declares nothing |
+| Read every manifest down to four levels | Chosen. A package that never runs may keep the app awake, but `deploy` then says why |
+| Turn `sleep_anyway` off when its line is deleted | Not built. Every setting outlives a deploy that does not mention it, and a flag leaves no line. Each deploy says that it is on |
 
-A BullMQ worker is now known by the name of its connection, and counted by the process that has that port. The server is left out.
-Our first test counted it: Node listens on IPv6, and only IPv4's sockets were read.
+A BullMQ worker is known by the name of its connection, and its process by that connection's port. Sidekiq's heartbeat has its pid.
 
 ## What staying awake means
 
@@ -43,7 +49,7 @@ Our first test counted it: Node listens on IPv6, and only IPv4's sockets were re
 **Cost.** Such an app takes its memory all day. Rails 8 lists `solid_queue` in every new app, so those stay awake even if they have no job. The setting that starts it in Puma is source, which we do not read.
 An app with Sidekiq costs a second scan of its keys before a sleep, for sidekiq-cron's namespaces.
 
-**Limits.** A bare timer, a library that is on no list, and a manifest below the app's top folder or missing from an image are not seen. Processes are counted, not matched to lines, so a line that starts two Sidekiqs vouches for another line.
+**Limits.** A bare timer, a library that is on no list, and a manifest that an image lacks are not seen. Nor is one past four levels, 5,000 folders or 500 manifests of a language. A taker vouches for all else that its own line starts.
 After its node's death, an app with workers and `--redis volatile` waits for a request, as before.
 
 **Tests.** `TestAnAppWithASchedulerStaysAwakeUntilItIsLetSleep`, `TestAnAppWithASchedulerComesBackUnasked`, and `internal/host/agenda_unforeseen_test.go`.

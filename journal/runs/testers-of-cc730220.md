@@ -22,3 +22,25 @@ What held: ignored files without a build, real Vite's modes, forks' builds in No
 With the home's disk at 2 MiB/s, `prepare-reboot` and a drain kept a cache of 50 MB, and one request waited 25 s.
 
 Not tried: the package and systemd; real Django, Rails, Gin and webpack; a kill within a restore's swap.
+
+## Timed work
+
+Tried at `a6d84911`. A timer stood in for each scheduler, since the node reads only manifests. Each script's control was right.
+
+| Find | Shown | Cause | Now |
+|---|---|---|---|
+| A `clock:` line slept beside a BullMQ worker that forks, a server whose children take jobs, or a Sidekiq of the web line | 9 of 9 | Lines and takers were only counted | [Each line needs a taker of its own](../design/timed-work.md) |
+| Celery, huey and django-q2 slept in silence when the web line started them | 1 of 1 | They were on no list | They and their like keep the app awake |
+| So did node-cron in an npm workspace | 2 of 2 | Only the top folder was read | Four more levels are read |
+| In a thread with its own `env`, `process.cpuUsage()` fell from 477,185 to 8,519 at a wake, and prom-client ended the app | 3 of 3 | The shim came only through `NODE_OPTIONS` | [It passes itself on](../bugs/fixed/node-cpu-time-runs-back.md), also to children |
+| `sleep_anyway` stayed on after its line was deleted, and `deploy` said nothing | Once, with no script | A setting outlives a deploy that does not mention it | It still does, and each deploy says what is skipped |
+
+What held:
+
+- An app that names node-cron ran on unasked after a sleep, a crash, a move, a rewind, a rollback, a restore, `env set`, a failed deploy, `--no-start`, a fork with schedules on, `--sleep-anyway=false`, and the death of one node or all. So it did after an upgrade from `53947997` and a restart.
+- pg-boss, APScheduler in a file with a BOM and CRLF, and robfig/cron in a built release were found.
+- Apps with only a real BullMQ or Sidekiq worker slept, also after a wake, and stayed awake with a `clock:` line. prom-client lasted three wakes in a thread that inherits its `env`.
+- A reading of the split of `internal/host`, old beside new, showed no slip. Of backups only the interfaces were read.
+- No write to PostgreSQL, a durable Redis or `/data` was lost: 2,627 were confirmed through 25 kills of parts, 3,111 through a rolling upgrade with 3 kills, and 2,198 while room came and went.
+
+Not tried: the change for short disks, images, sidekiq-cron, and the real Celery, node-cron, pg-boss and APScheduler. One lead is open: a node logged "replica's data is damaged" on a disk that had only been full.
