@@ -54,6 +54,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have replaced the shelf. |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
+| Memory | [platforms](design/platforms.md) | A platform is the kernel's series, the XSAVE layout and the features; another vDSO is bridged, and a reboot keeps both images and keys. Stands: yes. |
 | Memory | [pricing-streams](design/pricing-streams.md) | Why a large heap can fault for three seconds without being streamed, and what whole loads cost on a capped disk; two of the changes tried are in. Stands: yes. |
 | Memory | [skeleton](design/skeleton.md) | What the chains in heaps of 512 MB to 2 GB are made of; pages that pack are bought by ranges, and an allocator's chunks whole. Stands: yes. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
