@@ -80,11 +80,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
+| Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
 | Speed under load | [node-and-tenants](design/node-and-tenants.md) | Where a small storm's processor time goes. Neither a heavier node nor later saves showed a gain, and both were left out. Stands: yes. |
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
+| Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
