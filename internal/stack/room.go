@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/room"
 	"tidewell/internal/store/volume"
@@ -30,7 +31,14 @@ func (m *Manager) freeIfUp(node peer.ID) int64 {
 // decidingDisks returns the working disks that the stack cannot do without.
 func (m *Manager) decidingDisks(id app.ID) room.Disks {
 	replicas := m.Replicas(id)
-	return room.Working(replicas, m.freeIfUp).Deciding(len(replicas))
+	working := room.Working(replicas, m.freeIfUp)
+	deciding := working.Deciding(len(replicas))
+	for node, free := range working {
+		if m.LevelOf != nil && m.LevelOf(node) < format.Seven { // it cannot stay behind, so it would be filled
+			deciding[node] = free
+		}
+	}
+	return deciding
 }
 
 // diskFree returns the room that the stack's volumes go by.

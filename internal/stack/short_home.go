@@ -31,6 +31,12 @@ func (m *Manager) ShortHere() []app.ID {
 	})
 }
 
+// HasRoomAgain reports whether a stack still runs on this node, whose disk is not short for it.
+func (m *Manager) HasRoomAgain(id app.ID) bool {
+	state, err := m.Peek(id)
+	return err == nil && state.Open && !room.IsShort(state.HeldBytes(), m.ownDiskFree())
+}
+
 // HandOverFromShortDisk is HandOver, but stops the parts cleanly if their images do not fit.
 func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID) error {
 	members, err := m.Groups.Members(directory.GroupID(id))

@@ -24,6 +24,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/platform"
+	"tidewell/internal/format"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -68,6 +69,8 @@ type Options struct {
 	DiskFree func(peer.ID) int64
 	// IsDown, if set, reports whether a node is listed as anything but up.
 	IsDown func(peer.ID) bool
+	// LevelOf, if set, returns a node's format level.
+	LevelOf func(peer.ID) format.Level
 	// Cramped, if set, reports whether a node is short of room.
 	Cramped func(peer.ID) bool
 	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.

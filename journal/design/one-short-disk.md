@@ -73,7 +73,7 @@ In a cluster's own first day all nodes are new, and the bar can sink after a `re
 
 ## Beside the last release
 
-An old home still goes by the fullest disk. An old follower is outvoted, but cannot stay behind: its disk fills, and it fails as a full one does. Giving it a say until it is upgraded would have kept the bug for that time.
+An old home still goes by the fullest disk. An old follower cannot stay behind, so it keeps its say on writes until it is upgraded. We first outvoted it too, taking its full disk as harmless. A tester showed that an app at home there then crashed and lost its cache, in 3 runs of 3.
 
 ## What is left
 

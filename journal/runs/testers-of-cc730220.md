@@ -44,3 +44,17 @@ What held:
 - No write to PostgreSQL, a durable Redis or `/data` was lost: 2,627 were confirmed through 25 kills of parts, 3,111 through a rolling upgrade with 3 kills, and 2,198 while room came and went.
 
 Not tried: the change for short disks, images, sidekiq-cron, and the real Celery, node-cron, pg-boss and APScheduler. One lead is open: a node logged "replica's data is damaged" on a disk that had only been full.
+
+## Short disks
+
+At `7ba06d74`, on sized tmpfs. No confirmed write or mark was lost, of 11,241 writes with a short home, two short disks, room that came and went, and a follower that was behind, each beside kills.
+
+| Find | Now |
+|---|---|
+| Amid an upgrade, one app filled an old follower, and an app at home there lost its cache | An old node keeps its say on writes |
+| Three seconds with 200 MiB free on a home cut a long request and a command | The hand-over is called off when room returns |
+| A replica that gave up its copy never moves | [Open](../bugs/open/emptied-replica-never-moves.md) |
+| An app that has outgrown a follower is down while another node restarts | [Open](../bugs/open/outgrown-app-has-no-spare.md) |
+| A second shortage leaves an app on its short home | [Open](../bugs/open/short-home-keeps-app.md) |
+
+"Replica's data is damaged" is also logged when a copy is given up on purpose, which probably explains the lead above. Not tried: real file systems, lost unsynced writes, the archive, and partitions.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,4 +115,33 @@ func TestASleepingStackLeavesAShortHomeWithItsImages(t *testing.T) {
 	c.Eventually("it has another home", func() bool { return a.owner() != short })
 	c.Tidewell("mark", "shop", "meanwhile")
 	require.Equal(t, before, a.read(via))
+}
+
+func TestABriefShortageOnTheHomeEndsNoCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	short := c.Nodes[0]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", short)
+	command := inBackground(c.Command("run", "shop", "--", "sleep", "45").Run) // longer than a hand-over's grace
+
+	leaveFree(t, short.Dir, 200<<20)
+	time.Sleep(4 * time.Second) // the shortage's length is what is tested
+	removeFillers(t, short)
+	require.NoError(t, command())
+	require.Equal(t, short, a.owner())
+}
+
+func TestAFollowerThatCannotStayBehindIsNotFilled(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "53947997")})
+	home, earlier := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, earlier, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	c.Binary = harness.Binary(t, false)
+	home.Argv[0] = c.Binary
+	c.Restart(home)
+	deployTenant(t, c, "filler", home)
+
+	require.Contains(t, c.Refused("run", "filler", "--", "dd", "if=/dev/urandom", "of=/data/fill", "bs=1M", "count=1000", "conv=fsync"), "No space left on device")
+	require.False(t, logged(earlier, "no space left"))
 }

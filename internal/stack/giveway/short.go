@@ -51,10 +51,22 @@ func (m *Mover) moveSleepers(ctx context.Context) {
 	}
 }
 
+// handOver is called off if room returns while the stack's requests and commands have their grace.
 func (m *Mover) handOver(ctx context.Context, id app.ID, to peer.ID) error {
+	leaving, callOff := context.WithCancelCause(ctx)
+	defer callOff(nil)
+	go func() {
+		for wait.For(leaving, diskLook) {
+			if m.stacks.HasRoomAgain(id) {
+				callOff(stack.ErrSleepCancelled)
+			}
+		}
+	}()
 	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
-	err := m.stacks.HandOverFromShortDisk(ctx, id, to)
-	if err == nil && wasAskedFor {
+	err := m.stacks.HandOverFromShortDisk(leaving, id, to)
+	if err != nil && leaving.Err() != nil {
+		return context.Cause(leaving)
+	} else if err == nil && wasAskedFor {
 		m.wakeWorkers(ctx, id)
 	}
 	return err

@@ -1,0 +1,11 @@
+# An app can stay for up to ten minutes on a home that is short of disk, where its writes fail.
+
+Status: open. Rank C.
+
+**Found by** [a tester of the rules for short disks](../../runs/testers-of-cc730220.md#short-disks), a model.
+
+**How it shows.** After it has left a node once and come back, a second shortage there stored 0 of 149 new files. A hand-over that was aimed at a dead node waits a minute. And for two minutes after a hand-over, `move` back to that node fails.
+
+**Cause.** `leaveIfShort` in `stack/giveway` lets a stack leave a node once in ten minutes, since its images may make the next home short.
+
+**Test.** None yet.
