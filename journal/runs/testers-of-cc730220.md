@@ -58,3 +58,16 @@ At `7ba06d74`, on sized tmpfs. No confirmed write or mark was lost, of 11,241 wr
 | A second shortage leaves an app on its short home | [Open](../bugs/open/short-home-keeps-app.md) |
 
 "Replica's data is damaged" is also logged when a copy is given up on purpose, which probably explains the lead above. Not tried: real file systems, lost unsynced writes, the archive, and partitions.
+
+## Kernels
+
+At `17ad9303`, with faked kernel names. No cache value was stale and no image ran twice, beside deploys, rewinds, forks, restores, moves, kills, a half-finished upgrade and 280 s of random reboots under load.
+
+| Find | Now |
+|---|---|
+| On a prepared node, 16 of 24 requests that called an idle sleep off got 500: Redis had been stopped for its keys, under an app that ran on | Only a sleep that holds requests keeps both images and keys. Any other there is a clean stop, as in `53947997` |
+| After a kernel that could not run the images, unlogged tables were empty, where a clean stop had kept them | A stack with such a table is stopped cleanly |
+| … and the app had had no stop signal | That is the price of keeping its image. `--stop` gives the signal |
+| A sleeper that is moved onto a prepared node has no keys saved | [Open](../bugs/open/moved-to-prepared-node.md) |
+
+The simulation still takes the path of `--stop`, so keys beside images have not met its faults. Not tried: full disks, damaged keys, an older Redis and power cuts.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,14 +14,12 @@ import (
 	"tidewell/test/harness"
 )
 
-// changeProcessor restarts nodes so that they see one more processor feature than the others.
-func changeProcessor(t *testing.T, c *harness.Cluster, nodes ...*dev.Node) {
-	info, err := os.ReadFile("/proc/cpuinfo")
-	require.NoError(t, err)
-	other := filepath.Join(c.Dir, "cpuinfo")
-	require.NoError(t, os.WriteFile(other, []byte(strings.ReplaceAll(string(info), " sse2 ", " sse2 sse9 ")), 0o644))
+// changeKernel restarts nodes so that they see another series of the kernel than the others.
+func changeKernel(t *testing.T, c *harness.Cluster, release string, nodes ...*dev.Node) {
+	other := filepath.Join(c.Dir, "osrelease")
+	require.NoError(t, os.WriteFile(other, []byte(release+"\n"), 0o644))
 	for _, n := range nodes {
-		n.Argv = append([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" /proc/cpuinfo && exec "$@"`, other}, n.Argv...)
+		n.Argv = append([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" /proc/sys/kernel/osrelease && exec "$@"`, other}, n.Argv...)
 	}
 	c.Restart(nodes...)
 }
@@ -31,7 +28,7 @@ func TestStandbysAreWhereTheirImagesRun(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 5})
 	home, twin := c.Nodes[3], c.Nodes[4]
-	changeProcessor(t, c, home, twin)
+	changeKernel(t, c, "99.1.0", home, twin) // whose images no earlier series can run
 	visits := map[string]visit{}
 	for i := range 4 {
 		name := fmt.Sprint("probe", i)
@@ -55,7 +52,7 @@ func TestAHomeThatComesBackChangedLeavesTheWakeToItsStandby(t *testing.T) {
 	last := readVisit(t, c.GetPatiently(c.Live(), "probe", "/visit"))
 	home := c.Owner("probe")
 	home.Stop(c.Context())
-	changeProcessor(t, c, home)
+	changeKernel(t, c, "5.1.0", home)
 
 	reply := c.GetPatiently(home, "probe", "/visit")
 	require.Equal(t, "image", reply.Wake())

@@ -49,6 +49,7 @@ type Epoch struct {
 
 	calledOut  atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
 	stopping   atomic.Bool // the save that is under way stops the parts
+	sparing    atomic.Bool // see sparesKeys
 	pointIsDue atomic.Bool // followWrites runs
 
 	clockLead atomic.Int64 // a time.Duration, as checkClock last found it
