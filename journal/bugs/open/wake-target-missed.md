@@ -7,7 +7,9 @@ From the developers' own runs and reading; they are models. It is known bug 45.
 **How it showed.** At `68dcb90` the p99 was 660 to 690 ms for the mixed storm, about 1,300 ms for 13 kinds of app, and about 3,100 ms on two cores. The largest run had 827
 machines.
 
-**Now.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
+**Now.** In [the true `full-storm`](../../runs/full-storm-of-c1282c40.md) of `c1282c40`, 7 wakes of 126 took over 500 ms, and no next request. The slowest are Node's chains of 1,400 faults.
+
+**Before.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
 In [quick forms](../../runs/storms-of-ff301f88.md) of `ff301f88`, `mixed-storm` has a p99 of 344 ms over 1,104 wakes, 0.71 of `193cba1`'s. The slowest of 52 in `variety` took 460.
 In the quick `full-storm` 4 wakes of 63 took over 500 ms, and the slowest 881. Its slowest next request took 2.8 s, against `193cba1`'s 1.1. The likely cause is that [a long chain of faults makes streaming look too dear](../../design/pricing-streams.md).
 
