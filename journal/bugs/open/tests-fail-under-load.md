@@ -106,3 +106,5 @@ About half of the volume's slowest test is the race detector's checks of reads, 
 At a load of about 100, `TestNothingFailsBetweenOrDuringOrderlyRestarts` failed once: a restart broke off a `fill` that had run for 11.3 s. [The check was wrong](../../design/excusing-starvation.md#the-fill-that-a-restart-broke-off), and is mended.
 
 At a load of about 130, two tests of `test/chaos` [missed `takeover` by more than their runs were starved](../../design/excusing-starvation.md#runs-under-the-rule). That is not traced.
+
+With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` failed in one whole run of seven: none of its 30 requests was refused. It then passed 22 of 22 times, 12 of them beside busy cores. The cause is not known, and the test is unchanged.
