@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"tidewell/internal/wait"
 )
 
-// The calls that are about no one app, and that a limited token may still make.
 const (
 	uploadPattern = "PUT /v1/bundles/{digest}"
 	// MetricsPattern is where the node's metrics belong.
@@ -51,9 +49,9 @@ type callerKey struct{}
 func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(caller) }
 
 // authorized lets a call through if its token allows it, and ends it when the token no longer does.
-func (a *API) authorized(handler Handler) Handler {
+func (a *API) authorized(needs token.Action, handler Handler) Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		c, err := a.authorize(r)
+		c, err := a.authorize(r, needs)
 		if errors.Is(err, errBadToken) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
@@ -93,7 +91,10 @@ func whyEnded(ctx context.Context, err error) error {
 	return err
 }
 
-func (a *API) authorize(r *http.Request) (caller, error) {
+func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
+	if !needs.IsKnown() {
+		return caller{}, failure(http.StatusForbidden, "%s declares no action, so no token allows it", r.Pattern)
+	}
 	given, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(a.Token)) // equal lengths hide the token's
 	if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
@@ -102,7 +103,7 @@ func (a *API) authorize(r *http.Request) (caller, error) {
 	switch grant, err := a.grantOf(r.Context(), given); {
 	case err != nil:
 		return caller{}, err
-	case slices.Contains(grant.Apps, r.PathValue("name")), r.Pattern == uploadPattern && len(grant.Apps) > 0, r.Pattern == MetricsPattern && grant.Metrics:
+	case grant.Allows(needs, r.PathValue("name")):
 		return caller{limited: true, token: given, grant: grant}, nil
 	default:
 		return caller{}, beyondGrant(grant)

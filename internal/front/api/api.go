@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/domain"
 	"tidewell/internal/front/route"
+	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
@@ -74,49 +75,49 @@ func New(opts Options) *API {
 	a.homes = upstream.NewPeers(a.peers, forwardService)
 	a.creations = newCreations(runtime.NumCPU())
 
-	a.Handle("GET /v1/nodes", a.listNodes)
-	a.Handle(drainPattern, a.drain)
-	a.Handle("DELETE /v1/nodes/{node}/drain", a.drain)
-	a.Handle("POST /v1/nodes/{node}/prepare-reboot", a.prepareReboot)
-	a.Handle("DELETE /v1/nodes/{node}", a.removeNode)
-	a.Handle("GET /v1/stranded", a.listStranded)
-	a.Handle("POST /v1/stranded/recover", a.recoverStranded)
-	a.Handle("GET /v1/forks", a.listForks)
-	a.Handle("POST /v1/forks/{fork}/open", a.openFork)
-	a.Handle("DELETE /v1/forks/{fork}", a.dropFork)
-	a.Handle("POST /v1/archive/list", a.listArchive)
-	a.Handle("POST /v1/archive/tokens", a.restoreTokens)
-	a.Handle(uploadPattern, a.upload)
-	a.Handle("GET /v1/tokens", a.listTokens)
-	a.Handle("POST /v1/tokens", a.createToken)
-	a.Handle("DELETE /v1/tokens/{token}", a.revokeToken)
-	a.Handle("GET /v1/wakes", a.listWakes)
-	a.Handle("GET /v1/apps", a.listApps)
-	a.Handle("GET /v1/apps/{name}/logs", a.logs)
-	a.Handle("POST /v1/apps/{name}/builds", a.build)
-	a.Handle("POST /v1/apps/{name}/abandon", a.abandon)
-	a.Handle("GET /v1/apps/{name}/domains", a.listDomains)
-	a.Handle("PUT /v1/apps/{name}/domains/{host}", a.addDomain)
-	a.Handle("DELETE /v1/apps/{name}/domains/{host}", a.removeDomain)
+	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
+	a.Handle(drainPattern, token.Operate, a.drain)
+	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
+	a.Handle("POST /v1/nodes/{node}/prepare-reboot", token.Operate, a.prepareReboot)
+	a.Handle("DELETE /v1/nodes/{node}", token.Operate, a.removeNode)
+	a.Handle("GET /v1/stranded", token.Operate, a.listStranded)
+	a.Handle("POST /v1/stranded/recover", token.Operate, a.recoverStranded)
+	a.Handle("GET /v1/forks", token.Operate, a.listForks)
+	a.Handle("POST /v1/forks/{fork}/open", token.Operate, a.openFork)
+	a.Handle("DELETE /v1/forks/{fork}", token.Operate, a.dropFork)
+	a.Handle("POST /v1/archive/list", token.Operate, a.listArchive)
+	a.Handle("POST /v1/archive/tokens", token.Operate, a.restoreTokens)
+	a.Handle(uploadPattern, token.Upload, a.upload)
+	a.Handle("GET /v1/tokens", token.Operate, a.listTokens)
+	a.Handle("POST /v1/tokens", token.Operate, a.createToken)
+	a.Handle("DELETE /v1/tokens/{token}", token.Operate, a.revokeToken)
+	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
+	a.Handle("GET /v1/apps", token.Operate, a.listApps)
+	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
+	a.Handle("POST /v1/apps/{name}/builds", token.Change, a.build)
+	a.Handle("POST /v1/apps/{name}/abandon", token.Destroy, a.abandon)
+	a.Handle("GET /v1/apps/{name}/domains", token.View, a.listDomains)
+	a.Handle("PUT /v1/apps/{name}/domains/{host}", token.Change, a.addDomain)
+	a.Handle("DELETE /v1/apps/{name}/domains/{host}", token.Change, a.removeDomain)
 
-	a.handleAtHome("GET /v1/apps/{name}", nil, a.status)
-	a.handleAtHome("DELETE /v1/apps/{name}", a.noteIfDeleted, a.destroy)
-	a.handleAtHome("POST /v1/apps/{name}/sleep", nil, a.sleep)
-	a.handleAtHome("POST /v1/apps/{name}/move", nil, a.move)
-	a.handleAtHome("GET /v1/apps/{name}/releases", nil, a.releases)
-	a.handleAtHome("POST /v1/apps/{name}/releases", a.createForDeploy, a.deploy)
-	a.handleAtHome("POST /v1/apps/{name}/run", nil, a.run)
-	a.handleAtHome(dumpPattern, nil, a.dumpDatabase)
-	a.handleAtHome(dataPattern, nil, a.archiveData)
-	a.handleAtHome("GET /v1/apps/{name}/points", nil, a.history)
-	a.handleAtHome("POST /v1/apps/{name}/points", nil, a.mark)
-	a.handleAtHome("GET /v1/apps/{name}/rewind", nil, a.previewRewind)
-	a.handleAtHome("POST /v1/apps/{name}/unarchive", a.createToUnarchive, a.unarchive)
-	a.handleAtHome("POST /v1/apps/{name}/rewind", nil, a.rewind)
-	a.handleAtHome("POST /v1/apps/{name}/points/present", nil, a.markForFork)
-	a.handleAtHome("POST /v1/apps/{name}/origin", a.createFork, a.fork)
-	a.handleAtHome("POST /v1/apps/{name}/restore", prepareRestore, a.restore)
-	a.handleAtHome(tunnelPattern, nil, a.tunnel)
+	a.handleAtHome("GET /v1/apps/{name}", token.View, nil, a.status)
+	a.handleAtHome("DELETE /v1/apps/{name}", token.Destroy, a.noteIfDeleted, a.destroy)
+	a.handleAtHome("POST /v1/apps/{name}/sleep", token.Change, nil, a.sleep)
+	a.handleAtHome("POST /v1/apps/{name}/move", token.Change, nil, a.move)
+	a.handleAtHome("GET /v1/apps/{name}/releases", token.Inspect, nil, a.releases)
+	a.handleAtHome("POST /v1/apps/{name}/releases", token.Change, a.createForDeploy, a.deploy)
+	a.handleAtHome("POST /v1/apps/{name}/run", token.Console, nil, a.run)
+	a.handleAtHome(dumpPattern, token.Inspect, nil, a.dumpDatabase)
+	a.handleAtHome(dataPattern, token.Inspect, nil, a.archiveData)
+	a.handleAtHome("GET /v1/apps/{name}/points", token.View, nil, a.history)
+	a.handleAtHome("POST /v1/apps/{name}/points", token.Change, nil, a.mark)
+	a.handleAtHome("GET /v1/apps/{name}/rewind", token.Change, nil, a.previewRewind)
+	a.handleAtHome("POST /v1/apps/{name}/unarchive", token.Operate, a.createToUnarchive, a.unarchive)
+	a.handleAtHome("POST /v1/apps/{name}/rewind", token.Change, nil, a.rewind)
+	a.handleAtHome("POST /v1/apps/{name}/points/present", token.Change, nil, a.markForFork)
+	a.handleAtHome("POST /v1/apps/{name}/origin", token.Change, a.createFork, a.fork)
+	a.handleAtHome("POST /v1/apps/{name}/restore", token.Change, prepareRestore, a.restore)
+	a.handleAtHome(tunnelPattern, token.Console, nil, a.tunnel)
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	peer.Handle(a.peers, fateCall, a.serveFate)
@@ -151,10 +152,10 @@ func (a *API) server(handler http.Handler) *http.Server {
 	}
 }
 
-// Handle adds a call behind the token. A {name} in the pattern is an app's name.
-func (a *API) Handle(pattern string, handler Handler) {
+// Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name.
+func (a *API) Handle(pattern string, needs token.Action, handler Handler) {
 	handler = a.outlastingStop(pattern, handler)
-	a.public.Handle(pattern, a.answering(a.authorized(func(w http.ResponseWriter, r *http.Request) error {
+	a.public.Handle(pattern, a.answering(a.authorized(needs, func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("name"); name != "" {
 			if err := app.CheckName(name); err != nil {
 				return badRequest(err)

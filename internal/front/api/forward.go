@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/front/route"
+	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/stack"
 )
@@ -65,7 +66,7 @@ type homeHandler func(http.ResponseWriter, stackCall) error
 
 // handleAtHome adds a call that runs on the app's home. Prepare, if set, runs first on
 // the node that was called.
-func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve homeHandler) {
+func (a *API) handleAtHome(pattern string, needs token.Action, prepare func(*stackCall) error, serve homeHandler) {
 	handler := func(w http.ResponseWriter, call stackCall) error {
 		failpoint.Hit("api.at-home")
 		err := serve(w, call)
@@ -74,7 +75,7 @@ func (a *API) handleAtHome(pattern string, prepare func(*stackCall) error, serve
 		}
 		return err
 	}
-	a.Handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
+	a.Handle(pattern, needs, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
 		call.limited = callerOf(r).limited
 		if err == nil && prepare != nil {
