@@ -105,6 +105,8 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 		return caller{}, err
 	case grant.Allows(needs, r.PathValue("name")):
 		return caller{limited: true, token: given, grant: grant}, nil
+	case needs == token.Operate:
+		return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; only the cluster's own token does", grant.Name)
 	default:
 		return caller{}, beyondGrant(grant)
 	}
