@@ -51,6 +51,8 @@ type Config struct {
 	SandboxPool  int            `help:"Sandboxes made ahead of time. 0 is the default number, -1 none."`
 
 	LogLevel string `default:"info" enum:"debug,info,warn,error" help:"Least level of the node's own log: ${enum}."`
+	// LogDrain is off because it needs a receiver. Turn it on to keep more than each app's last lines: see journal/design/request-log.md.
+	LogDrain string `env:"TIDEWELL_LOG_DRAIN" placeholder:"URL" help:"Also POST this node's log, and its apps' output and requests, there as lines of JSON."`
 	Profile  string `placeholder:"ADDR" help:"Serve Go's profiler at this address, without a token."`
 }
 

@@ -145,7 +145,7 @@ func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membe
 	if errors.Is(err, stack.ErrInUse) {
 		return repair.ErrInUse
 	} else if err == nil {
-		err = n.bequeathLog(ctx, id, successor)
+		err = n.bequeathLogs(ctx, id, successor)
 	}
 	return err
 }

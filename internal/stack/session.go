@@ -26,6 +26,8 @@ type session struct {
 	resident *resident
 	number   life.Task
 	cause    string
+	firstAsk *Ask                // which claimed
+	lastAsk  atomic.Pointer[Ask] // of the last visit to leave, health checks aside
 	// handedOver is that of the ask which claimed.
 	handedOver bool
 	// A node's claims on one revision have consecutive nonces, so that one withdrawal covers them all.
@@ -67,7 +69,7 @@ func (p *spell) end(cause error) {
 // openSession needs mu.
 func (r *resident) openSession(claim life.Claim) *session {
 	m, v := r.manager, r.visitors[claim.Visit]
-	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, handedOver: v.ask.HandedOver, done: make(chan struct{})}
+	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, firstAsk: &v.ask, handedOver: v.ask.HandedOver, done: make(chan struct{})}
 	bid := epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)}
 	s.firstNonce, bid.Nonce = m.withdrawn.nextNonce(r.id, m.self, bid.Before.Revision)
 	ctx, cancel := context.WithCancelCause(m.ctx)

@@ -46,6 +46,8 @@ type Status struct {
 	Outdated bool
 	// AwakeBecause says why a stack that is awake does not sleep.
 	AwakeBecause string
+	// WokenByRequest is the route of the request that woke it, if one did.
+	WokenByRequest string
 	// LastWake is the stack's latest wake, if this node remembers it.
 	LastWake *Wake
 }
@@ -154,15 +156,20 @@ func (s *session) describe(status *Status) {
 	}
 	status.State = app.Awake
 	wake := s.trace(instance)
-	status.LastWake = &wake
+	if status.LastWake = &wake; s.firstAsk.Route != "" {
+		status.WokenByRequest = s.firstAsk.describe()
+	}
 	switch {
 	case status.Release.StaysAwake() && status.Parts[app.Web].State == app.Awake:
 		status.AwakeBecause = status.Release.WhyAwake()
 	case view.Inside > 0:
-		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", view.Inside)
+		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d (%s)", view.Inside, s.occupants())
 	case view.KeptAwake != "":
 		status.AwakeBecause = view.KeptAwake
 	default:
 		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", view.IdleFor(time.Now()).Round(time.Second), status.Release.Idle)
+		if last := s.lastVisit(); last != "" {
+			status.AwakeBecause += "; last visit: " + last
+		}
 	}
 }

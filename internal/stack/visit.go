@@ -47,7 +47,10 @@ func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visi
 }
 
 // Leave must be called once.
-func (v Visit) Leave() { v.user.leave(life.Left{}) }
+func (v Visit) Leave() {
+	v.user.lastAsk.Store(&v.user.ask)
+	v.user.leave(life.Left{})
+}
 
 // BeginChange keeps other deploys and restores out until done is called. It fails with ErrDeploying.
 func (v Visit) BeginChange() (done func(), _ error) {

@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/domain"
+	"tidewell/internal/front/requests"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
@@ -33,13 +34,14 @@ import (
 
 // Options connects the API to its node.
 type Options struct {
-	Cluster *cluster.Cluster
-	Stacks  *stack.Manager
-	Host    *host.Host
-	Bundles *bundle.Store
-	Builder *build.Builder
-	Router  *route.Router
-	Domains *domain.Keeper
+	Cluster  *cluster.Cluster
+	Stacks   *stack.Manager
+	Host     *host.Host
+	Bundles  *bundle.Store
+	Builder  *build.Builder
+	Router   *route.Router
+	Domains  *domain.Keeper
+	Requests *requests.Recorder
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
 	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
@@ -94,6 +96,7 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
 	a.Handle("GET /v1/apps", token.Operate, a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
+	a.Handle("GET /v1/apps/{name}/requests", token.Inspect, a.requestLog)
 	a.Handle("POST /v1/apps/{name}/builds", token.Change, a.build)
 	a.Handle("POST /v1/apps/{name}/abandon", token.Destroy, a.abandon)
 	a.Handle("GET /v1/apps/{name}/domains", token.View, a.listDomains)
@@ -120,6 +123,7 @@ func New(opts Options) *API {
 	a.handleAtHome(tunnelPattern, token.Console, nil, a.tunnel)
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
+	a.handleForwarded("GET /requests/{id}", a.serveRequests)
 	peer.Handle(a.peers, fateCall, a.serveFate)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)

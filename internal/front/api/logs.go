@@ -35,6 +35,8 @@ const (
 	followGap = time.Second
 )
 
+var errNoSuchLog = errors.New("the node keeps no such log")
+
 // logCursor is the last line that was read from one node: the count-th of its time.
 type logCursor struct {
 	time  time.Time
@@ -53,7 +55,25 @@ func (c logCursor) after(other logCursor) bool {
 	return c.time.After(other.time) || c.time.Equal(other.time) && c.count > other.count
 }
 
-func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
+// logView is one of a stack's two logs, or a part of it.
+type logView struct {
+	folder string // of the path at which a replica serves it
+	filter string // more of the query
+	// encode returns what the client gets for a line.
+	encode func(applog.Line) any
+	// arrange, if set, puts stored lines in another order than that of their writing.
+	arrange func([]applog.Line)
+}
+
+var outputView = logView{folder: "logs", encode: func(line applog.Line) any { return line }}
+
+func (v logView) target(id app.ID, tail int, option string) string {
+	return fmt.Sprintf("/%s/%s?tail=%d&%s&%s", v.folder, id, tail, option, v.filter)
+}
+
+func (a *API) logs(w http.ResponseWriter, r *http.Request) error { return a.showLog(w, r, outputView) }
+
+func (a *API) showLog(w http.ResponseWriter, r *http.Request, view logView) error {
 	count, err := strconv.Atoi(r.FormValue("lines"))
 	if err != nil || count < 0 || count > client.MaxLogLines {
 		return failure(http.StatusBadRequest, "bad number of lines %q: use 0 to %d", r.FormValue("lines"), client.MaxLogLines)
@@ -69,14 +89,18 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	done = sync.OnceFunc(done)
 	defer done()
 	if r.Header.Get("Accept") == "application/json" {
-		lines, _ := a.storedLines(r.Context(), home, count)
-		return Answer(w, append([]applog.Line{}, lines...), nil)
+		lines, _ := a.storedLines(r.Context(), view, home, count)
+		all := make([]any, len(lines))
+		for i, line := range lines {
+			all[i] = view.encode(line)
+		}
+		return Answer(w, all, nil)
 	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
-		lines, cursors := a.storedLines(r.Context(), home, count)
-		err := writeLines(events.Stdout(), lines)
+		lines, cursors := a.storedLines(r.Context(), view, home, count)
+		err := view.write(events.Stdout(), lines)
 		if done(); err == nil && r.FormValue("follow") == "true" {
-			err = a.follow(r.Context(), home, cursors, events.Stdout())
+			err = a.follow(r.Context(), view, home, cursors, events.Stdout())
 		}
 		return client.End{}, err
 	})
@@ -84,7 +108,7 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 
 // storedLines returns the last lines from all replicas in order of time, followed by
 // a line for each replica that could not be read, and for each fork.
-func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lines []applog.Line, cursors map[peer.ID]*logCursor) {
+func (a *API) storedLines(ctx context.Context, view logView, home *route.Home, count int) (lines []applog.Line, cursors map[peer.ID]*logCursor) {
 	cursors = map[peer.ID]*logCursor{}
 	stored, failures := make([][]applog.Line, len(home.Replicas)), make([]error, len(home.Replicas))
 	inherited, tail := make([][]applog.Line, len(home.Replicas)), max(count, catchUpLines)
@@ -93,12 +117,12 @@ func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lin
 		cursor := &logCursor{}
 		cursors[node] = cursor
 		reads.Go(func() {
-			failures[i] = a.readLog(ctx, node, fmt.Sprintf("/logs/%s?tail=%d", home.ID, tail), func(line applog.Line) {
+			failures[i] = a.readLog(ctx, node, view.target(home.ID, tail, ""), func(line applog.Line) {
 				stored[i] = append(stored[i], line)
 				cursor.advance(line)
 			})
 			if failures[i] == nil { // an earlier release ignores the option, and repeats its own
-				failures[i] = a.readLog(ctx, node, fmt.Sprintf("/logs/%s?tail=%d&inherited=true", home.ID, tail), func(line applog.Line) {
+				failures[i] = a.readLog(ctx, node, view.target(home.ID, tail, "inherited=true"), func(line applog.Line) {
 					inherited[i] = append(inherited[i], line)
 				})
 			}
@@ -106,10 +130,16 @@ func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lin
 	}
 	reads.Wait()
 	lines = applog.Merge(slices.Concat(stored, inherited)...)
-	lines = lines[max(0, len(lines)-count):]
+	if lines = lines[max(0, len(lines)-count):]; view.arrange != nil {
+		view.arrange(lines)
+	}
 	for i, node := range home.Replicas {
 		if failures[i] != nil {
-			text := fmt.Sprintf("node %s does not answer, so any lines written there are missing", a.Cluster.Members.Name(node))
+			why := "does not answer, so any lines written there are missing"
+			if errors.Is(failures[i], errNoSuchLog) {
+				why = "runs an earlier release, which logs no requests"
+			}
+			text := fmt.Sprintf("node %s %s", a.Cluster.Members.Name(node), why)
 			lines = append(lines, applog.Line{Time: time.Now(), Source: applog.Platform, Text: text})
 		}
 	}
@@ -120,7 +150,7 @@ func (a *API) storedLines(ctx context.Context, home *route.Home, count int) (lin
 }
 
 // follow writes new lines from wherever the stack runs, until ctx ends or it is destroyed.
-func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]*logCursor, out io.Writer) error {
+func (a *API) follow(ctx context.Context, view logView, home *route.Home, cursors map[peer.ID]*logCursor, out io.Writer) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -138,11 +168,11 @@ func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]
 			readers.Go(func() {
 				defer reading.Delete(node)
 				at, caughtUp := logCursor{}, false
-				_ = a.readLog(ctx, node, fmt.Sprintf("/logs/%s?tail=%d&follow=true", id, catchUpLines), func(line applog.Line) {
+				_ = a.readLog(ctx, node, view.target(id, catchUpLines, "follow=true"), func(line applog.Line) {
 					at.advance(line)
 					if caughtUp = caughtUp || at.after(*shown); caughtUp {
 						*shown = at
-						if writeLines(out, []applog.Line{line}) != nil {
+						if view.write(out, []applog.Line{line}) != nil {
 							cancel()
 						}
 					}
@@ -160,10 +190,10 @@ func (a *API) follow(ctx context.Context, home *route.Home, cursors map[peer.ID]
 	}
 }
 
-func writeLines(w io.Writer, lines []applog.Line) error {
+func (v logView) write(w io.Writer, lines []applog.Line) error {
 	var encoded bytes.Buffer
 	for i, line := range lines {
-		_ = json.NewEncoder(&encoded).Encode(line) // strings and a time always encode
+		_ = json.NewEncoder(&encoded).Encode(v.encode(line)) // strings, numbers and a time always encode
 		if encoded.Len() >= logWriteBytes || i == len(lines)-1 {
 			if _, err := encoded.WriteTo(w); err != nil {
 				return err
@@ -176,7 +206,9 @@ func writeLines(w io.Writer, lines []applog.Line) error {
 func (a *API) readLog(ctx context.Context, node peer.ID, target string, each func(applog.Line)) error {
 	req := &http.Request{Method: http.MethodGet, RequestURI: target, Host: forwardService}
 	return a.callPeer(ctx, node, req, func(_ context.Context, resp *upstream.Response) error {
-		if resp.StatusCode != http.StatusOK {
+		if resp.StatusCode == http.StatusNotFound {
+			return errNoSuchLog
+		} else if resp.StatusCode != http.StatusOK {
 			return fmt.Errorf("read log: %s", resp.Status)
 		}
 		return client.ReadLogLines(resp, each)
@@ -185,16 +217,20 @@ func (a *API) readLog(ctx context.Context, node peer.ID, target string, each fun
 
 // serveLogs reads this node's part of a stack's log for another node.
 func (a *API) serveLogs(w http.ResponseWriter, r *http.Request) error {
+	return serveLog(w, r, a.Host.Logs(), nil)
+}
+
+func serveLog(w http.ResponseWriter, r *http.Request, logs *applog.Store, only func(applog.Line) bool) error {
 	tail, _ := strconv.Atoi(r.FormValue("tail"))
+	query := applog.Query{Tail: tail, Follow: r.FormValue("follow") == "true", Only: only}
 	if r.FormValue("inherited") == "true" {
-		lines, err := a.Host.Logs().Inherited(app.ID(r.PathValue("id")))
+		lines, err := logs.Inherited(app.ID(r.PathValue("id")))
 		if err != nil {
 			return err
 		}
-		return writeLines(w, lines[max(0, len(lines)-max(tail, 0)):])
+		return outputView.write(w, query.Among(lines))
 	}
-	query := applog.Query{Tail: tail, Follow: r.FormValue("follow") == "true"}
-	return sendLog(r.Context(), w, a.Host.Logs(), app.ID(r.PathValue("id")), query)
+	return sendLog(r.Context(), w, logs, app.ID(r.PathValue("id")), query)
 }
 
 // sendLog breaks its response off if it fails after a line, since the rest would pass for the whole.
@@ -202,7 +238,7 @@ func sendLog(ctx context.Context, w http.ResponseWriter, logs *applog.Store, id 
 	begun := false
 	err := logs.Read(ctx, id, query, func(lines []applog.Line) error {
 		begun = true
-		return errors.Join(writeLines(w, lines), http.NewResponseController(w).Flush())
+		return errors.Join(outputView.write(w, lines), http.NewResponseController(w).Flush())
 	})
 	if err != nil && begun {
 		panic(http.ErrAbortHandler)

@@ -37,7 +37,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		}
 	}
 	if found.LastWake != nil && found.AwakeBecause != "" {
-		status.WokenBy = found.LastWake.Cause
+		status.WokenBy, status.WokenByRequest = found.LastWake.Cause, found.WokenByRequest
 	}
 	return Answer(w, status, nil)
 }

@@ -110,6 +110,11 @@ func (m *Metrics) WatchArchive(lag func() time.Duration) {
 	m.define.NewGaugeFunc(prometheus.GaugeOpts{Name: "archive_lag_seconds", Help: "How long the oldest upload of this node has waited."}, func() float64 { return lag().Seconds() })
 }
 
+// WatchDrain adds the log drain's losses.
+func (m *Metrics) WatchDrain(dropped func() int64) {
+	m.define.NewCounterFunc(prometheus.CounterOpts{Name: "log_drain_dropped_total", Help: "Lines that the log drain had no room for, or refused."}, func() float64 { return float64(dropped()) })
+}
+
 // ObserveRequest is proxy.Options.Observe.
 func (m *Metrics) ObserveRequest(o proxy.Observation) {
 	m.requests.WithLabelValues(string(o.Outcome)).Inc()

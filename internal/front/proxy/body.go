@@ -26,6 +26,7 @@ const uploadPause = 250 * time.Millisecond
 // reader shares its buffer with the connection, so the handler must take it back before it returns.
 type streamedBody struct {
 	atEnd     func()
+	tally     *tally
 	ended     atomic.Bool
 	cut       atomic.Bool               // by its sender
 	waitingAt atomic.Pointer[time.Time] // when the read that is under way began
@@ -46,6 +47,7 @@ func (b *streamedBody) Read(p []byte) (int, error) {
 	b.waitingAt.Store(&began)
 	defer b.waitingAt.Store(nil)
 	n, err := b.from.Read(p)
+	b.tally.addIn(n)
 	now := time.Now()
 	b.movedAt.Store(&now)
 	b.waited.Add(int64(now.Sub(began)))
@@ -104,7 +106,7 @@ func (x *exchange) takeBody() error {
 		delete(r.Header, "Connection")
 		// The server's has the announced names now, and all fields once the body has ended.
 		copied.Trailer = passedTrailer(r.Trailer, x.connection)
-		x.streamed = &streamedBody{from: r.Body, atEnd: func() { maps.Copy(copied.Trailer, passedTrailer(r.Trailer, x.connection)) }}
+		x.streamed = &streamedBody{from: r.Body, tally: &x.tally, atEnd: func() { maps.Copy(copied.Trailer, passedTrailer(r.Trailer, x.connection)) }}
 		x.r.Body = x.streamed
 		return nil
 	}
@@ -115,6 +117,7 @@ func (x *exchange) takeBody() error {
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	x.upload = time.Since(x.began)
+	x.tally.addIn(len(body))
 	x.r.Body, x.began = upstream.HeldBody{Reader: bytes.NewReader(body)}, time.Now()
 	return nil
 }

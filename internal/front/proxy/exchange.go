@@ -33,6 +33,11 @@ type exchange struct {
 
 	wake, timing string
 	output       output
+	tally        tally
+
+	// On the home only: how long the entry has held the request, and for what kind of wake.
+	atEntry   time.Duration
+	entryWake string
 
 	// Once the response's body has been passed on.
 	lacks      ending

@@ -40,12 +40,14 @@ func (x *exchange) standsStill() bool {
 // output notes how a response's body goes to its client.
 type output struct {
 	to       io.Writer
+	tally    *tally
 	isMoving atomic.Bool
 	movedAt  atomic.Pointer[time.Time]
 }
 
 func (o *output) Write(p []byte) (n int, err error) {
 	o.move(func() { n, err = o.to.Write(p) })
+	o.tally.addOut(n)
 	return n, err
 }
 

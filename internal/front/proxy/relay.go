@@ -31,6 +31,9 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 	}
 	x.report(Forwarded)
 	x.client.willAnswer(resp.StatusCode, isEventStream(resp.Response))
+	if x.tally.status = resp.StatusCode; isStream(resp.Response) {
+		x.tally.stream = x.age()
+	}
 	header := x.w.Header()
 	copyResponseHeader(header, resp.Response)
 	if x.wake != "" {
@@ -44,7 +47,9 @@ func (x *exchange) relay(ctx context.Context, resp *upstream.Response) error {
 	if switching {
 		header["Connection"], header["Upgrade"] = []string{"Upgrade"}, resp.Header["Upgrade"]
 		if client, err := upstream.Switch(x.w); err == nil {
-			upstream.Splice(ctx, client, resp.Upgraded())
+			server := resp.Upgraded()
+			client.Reader, server.Reader = countedReader{client.Reader, x.tally.addIn}, countedReader{server.Reader, x.tally.addOut}
+			upstream.Splice(ctx, client, server)
 		}
 		return nil
 	}
@@ -74,7 +79,7 @@ func (x *exchange) tellEntryOfDesertion() {
 // relayBody passes the body and the trailer on, or ends the handler.
 func (x *exchange) relayBody(resp *upstream.Response) {
 	conn, control := socketOf(x.r).conn, http.NewResponseController(x.w)
-	x.output.to = x.w
+	x.output.to, x.output.tally = x.w, &x.tally
 	flush := func() { x.output.move(func() { _ = control.Flush() }) }
 	lacks := endingOf(x.r, resp.Response)
 	if lacks == closing {

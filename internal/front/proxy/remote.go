@@ -15,7 +15,7 @@ import (
 const (
 	// homeService carries HTTP/1.1 from an entry to a home.
 	homeService = "proxy"
-	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD", and in a second value the caller.
+	// forwardHeader tells the home "STACK-ID MILLISECONDS-LEFT-TO-HOLD", in a second value the caller, and in a third its wait.
 	forwardHeader = "Tidewell-Forward"
 	// hintedHeader carries the Ask's Domain.
 	hintedHeader = "Tidewell-Hinted"
@@ -62,7 +62,7 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	defer release()
 	until, _ := hold.Deadline()
 	forward := string(x.ask.ID) + " " + strconv.FormatInt(time.Until(until).Milliseconds(), 10)
-	x.r.Header[forwardHeader] = []string{forward, strconv.FormatUint(uint64(x.caller), 10)}
+	x.r.Header[forwardHeader] = x.withWait([]string{forward, strconv.FormatUint(uint64(x.caller), 10)})
 	if delete(x.r.Header, hintedHeader); x.ask.Domain != "" {
 		x.r.Header[hintedHeader] = []string{x.ask.Domain}
 	}

@@ -23,6 +23,7 @@ func (p *Proxy) serveSite(hold context.Context, x *exchange) (isSite bool, _ err
 	x.report(Forwarded)
 	x.client.willAnswer(http.StatusOK, false)
 	x.closeIfBodyUnread()
-	site.ServeHTTP(x.w, x.r)
+	x.tally.status = http.StatusOK
+	site.ServeHTTP(talliedWriter{x.w, &x.tally}, x.r)
 	return true, nil
 }

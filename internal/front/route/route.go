@@ -116,7 +116,15 @@ func (h *Home) isTrusted() bool {
 
 // Trusted returns the app's home if it has only just answered, and otherwise nil.
 func (r *Router) Trusted(name string) *Home {
-	if home, ok := r.homes.Peek(name); ok && home.isTrusted() && home.era == r.directory.Era(name) {
+	if home := r.Known(name); home != nil && home.isTrusted() {
+		return home
+	}
+	return nil
+}
+
+// Known returns what is kept of the app, or nil. It asks nobody.
+func (r *Router) Known(name string) *Home {
+	if home, ok := r.homes.Peek(name); ok && home.era == r.directory.Era(name) {
 		return home
 	}
 	return nil

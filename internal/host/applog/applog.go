@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,7 +50,11 @@ type Line struct {
 
 // Store holds the logs of one node. A log that nobody uses costs no memory.
 type Store struct {
-	dir string
+	// Copy, if set before the first line, is given each that is added, also one that the disk does not take. It must not block.
+	Copy func(app.ID, Line)
+
+	dir    string
+	prefix string // of its files' names
 
 	mu   sync.Mutex // before Log.mu
 	open map[app.ID]*Log
@@ -58,6 +63,15 @@ type Store struct {
 // NewStore returns the store in dir, which is made when first needed.
 func NewStore(dir string) *Store {
 	return &Store{dir: dir, open: map[app.ID]*Log{}}
+}
+
+// Beside returns a store for a second log of each stack, in the same folders. Either's Remove deletes the files of both.
+func (s *Store) Beside(name string) *Store {
+	return &Store{dir: s.dir, prefix: name + ".", open: map[app.ID]*Log{}}
+}
+
+func (s *Store) path(id app.ID, file string) string {
+	return filepath.Join(s.dir, string(id), s.prefix+file)
 }
 
 // Log is one stack's log, shared by all who have it open.
@@ -119,12 +133,12 @@ func (l *Log) Close() {
 
 // Printf adds a line from the platform.
 func (l *Log) Printf(format string, args ...any) {
-	l.add(Platform, fmt.Appendf(nil, format+"\n", args...))
+	l.Add(Platform, fmt.Appendf(nil, format+"\n", args...))
 }
 
-// add appends whole lines. A log that cannot be written never holds up the app: the
+// Add appends whole lines. A log that cannot be written never holds up the app: the
 // lines are counted as dropped.
-func (l *Log) add(source string, text []byte) {
+func (l *Log) Add(source string, text []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.addLocked(source, text)
@@ -140,12 +154,19 @@ func (l *Log) addLocked(source string, text []byte) {
 	if l.dropped > 0 {
 		out = fmt.Appendf(out, "%s %s %d lines were dropped: too much output, or no room on the disk\n", stamp, Platform, l.dropped)
 	}
-	lines := 0
+	lines, head := 0, stamp+" "+source+" "
+	out = slices.Grow(out, len(text)+bytes.Count(text, []byte("\n"))*len(head))
 	for line := range bytes.Lines(text) {
-		out = fmt.Appendf(out, "%s %s %s\n", stamp, source, bytes.TrimRight(line, "\r\n"))
+		out = append(append(append(out, head...), bytes.TrimRight(line, "\r\n")...), '\n')
 		lines++
 	}
-	if (source != Platform && !l.budget.AllowN(now, len(out))) || l.write(out) != nil {
+	isAllowed := source == Platform || l.budget.AllowN(now, len(out))
+	if isAllowed && l.store.Copy != nil {
+		for line := range bytes.Lines(text) {
+			l.store.Copy(l.id, Line{now, source, string(bytes.TrimRight(line, "\r\n"))})
+		}
+	}
+	if !isAllowed || l.write(out) != nil {
 		l.dropped += lines
 		return
 	}
@@ -159,7 +180,7 @@ func (l *Log) write(lines []byte) error {
 	}
 	if l.sizeBytes+int64(len(lines)) > FileBytes {
 		l.closeFile()
-		if err := os.Rename(filepath.Join(l.dir, currentFile), filepath.Join(l.dir, previousFile)); err != nil {
+		if err := os.Rename(l.store.path(l.id, currentFile), l.store.path(l.id, previousFile)); err != nil {
 			return err
 		}
 		l.rotations++
@@ -177,9 +198,9 @@ func (l *Log) openFile() error {
 		return nil
 	}
 	const flags = os.O_WRONLY | os.O_APPEND | os.O_CREATE
-	file, err := os.OpenFile(filepath.Join(l.dir, currentFile), flags, 0o600)
+	file, err := os.OpenFile(l.store.path(l.id, currentFile), flags, 0o600)
 	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(l.dir, 0o700) == nil {
-		file, err = os.OpenFile(filepath.Join(l.dir, currentFile), flags, 0o600)
+		file, err = os.OpenFile(l.store.path(l.id, currentFile), flags, 0o600)
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"tidewell/internal/app"
@@ -39,7 +38,7 @@ func Merge(logs ...[]Line) (merged []Line) {
 
 // Inherited returns the lines that Inherit has stored.
 func (s *Store) Inherited(id app.ID) ([]Line, error) {
-	text, err := os.ReadFile(filepath.Join(s.dir, string(id), inheritedFile))
+	text, err := os.ReadFile(s.path(id, inheritedFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -70,7 +69,7 @@ func (s *Store) Inherit(id app.ID, bequest []byte) error {
 	if err := os.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
-	return statefile.Replace(filepath.Join(l.dir, inheritedFile), formatEnd(Merge(earlier, parse(bequest))))
+	return statefile.Replace(l.store.path(l.id, inheritedFile), formatEnd(Merge(earlier, parse(bequest))))
 }
 
 // formatEnd returns as many of the last lines as fit in a file.

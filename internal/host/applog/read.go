@@ -10,7 +10,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +24,8 @@ type Query struct {
 	Tail int
 	// Follow waits for new lines until the context ends or the log is removed.
 	Follow bool
+	// Only, if set, passes over the lines that it does not take. Tail counts the others.
+	Only func(Line) bool
 }
 
 // batchBytes is about how much of a log a reader holds at a time.
@@ -34,11 +36,56 @@ const batchBytes = 64 << 10
 func (s *Store) Read(ctx context.Context, id app.ID, q Query, emit func([]Line) error) error {
 	l := s.Open(id)
 	defer l.Close()
+	if q.Only != nil {
+		return l.readOnly(ctx, q, emit)
+	}
 	at, end, err := l.findTail(q.Tail)
-	for err == nil && (q.Follow || at.before(end)) {
+	if err != nil {
+		return l.readFailure(err)
+	}
+	return l.read(ctx, &at, end, q.Follow, emit)
+}
+
+// readOnly searches the whole log.
+func (l *Log) readOnly(ctx context.Context, q Query, emit func([]Line) error) error {
+	at, end, err := l.findTail(0)
+	if err != nil {
+		return l.readFailure(err)
+	}
+	var found []Line
+	if err := l.read(ctx, &at, end, false, func(lines []Line) error {
+		found = q.last(append(found, q.taken(lines)...))
+		return ctx.Err()
+	}); err != nil {
+		return err
+	}
+	if err := emit(found); err != nil || !q.Follow {
+		return err
+	}
+	return l.read(ctx, &at, end, true, func(lines []Line) error { return emit(q.taken(lines)) })
+}
+
+// Among returns those of the lines that the query selects, in their memory.
+func (q Query) Among(lines []Line) []Line { return q.last(q.taken(lines)) }
+
+func (q Query) taken(lines []Line) []Line {
+	return slices.DeleteFunc(lines, func(line Line) bool { return q.Only != nil && !q.Only(line) })
+}
+
+func (q Query) last(lines []Line) []Line {
+	if q.Tail > 0 {
+		return lines[max(0, len(lines)-q.Tail):]
+	}
+	return lines
+}
+
+func (l *Log) readFailure(err error) error { return fmt.Errorf("read log of %s: %w", l.id.Name(), err) }
+
+func (l *Log) read(ctx context.Context, at *cursor, end cursor, follow bool, emit func([]Line) error) (err error) {
+	for err == nil && (follow || at.before(end)) {
 		var text []byte
 		var changed <-chan struct{}
-		if text, changed, err = l.readFrom(&at); err != nil || changed == nil {
+		if text, changed, err = l.readFrom(at); err != nil || changed == nil {
 			break
 		}
 		if lines := parse(text); len(lines) > 0 {
@@ -46,14 +93,14 @@ func (s *Store) Read(ctx context.Context, id app.ID, q Query, emit func([]Line) 
 				return err
 			}
 		}
-		if len(text) == 0 && !q.Follow {
+		if len(text) == 0 && !follow {
 			break
 		} else if len(text) == 0 && wait.On(ctx, changed) != nil {
 			return ctx.Err()
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("read log of %s: %w", id.Name(), err)
+		return l.readFailure(err)
 	}
 	return nil
 }
@@ -154,7 +201,7 @@ func (l *Log) readBatch(name string, at *cursor) (text []byte, _ error) {
 
 // openToRead returns neither a file nor an error if there is none.
 func (l *Log) openToRead(name string) (*os.File, error) {
-	file, err := os.Open(filepath.Join(l.dir, name))
+	file, err := os.Open(l.store.path(l.id, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

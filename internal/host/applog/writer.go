@@ -38,7 +38,7 @@ func (w *lineWriter) Close() error {
 
 func (w *lineWriter) flush(end int) {
 	if end > 0 {
-		w.log.add(w.source, w.partial[:end])
+		w.log.Add(w.source, w.partial[:end])
 		w.partial = append(w.partial[:0], w.partial[end:]...)
 	}
 }

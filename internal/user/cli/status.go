@@ -49,7 +49,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
 		{"fork of", describeOrigin(status.Origin)}, {"turned off", listActivities(status.Off)},
 		{"redis", redis}, {"archive", describeArchive(status.Archive)}, {"warning", strings.Join(doubts, "; ")},
-		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
+		{"woken by", strings.TrimSpace(status.WokenBy + " " + status.WokenByRequest)}, {"awake because", status.AwakeBecause},
 	} {
 		if row[1] != "" {
 			rows = append(rows, row)

@@ -59,6 +59,8 @@ type Status struct {
 	// WokenBy and AwakeBecause say why an awake app is so.
 	WokenBy      string `json:"woken_by,omitempty"`
 	AwakeBecause string `json:"awake_because,omitempty"`
+	// WokenByRequest is the method and path, if WokenBy is a request.
+	WokenByRequest string `json:"woken_by_request,omitempty"`
 	// DiskUsedBytes is what the database and the app's /data hold. Each may hold DiskLimitBytes.
 	// It has the cache only if that is durable.
 	DiskUsedBytes  map[app.Part]int64 `json:"disk_used_bytes"`
@@ -113,18 +115,22 @@ const followedAhead = 10_000
 // Logs gives each of the last lines of the app's output to each. With follow it goes
 // on until ctx ends. It wakes nothing.
 func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, each func(LogLine)) error {
-	query := url.Values{"lines": {strconv.Itoa(lines)}, "follow": {strconv.FormatBool(follow)}}
+	return readLog(ctx, c, appPath(name, "/logs"), url.Values{}, lines, follow, each)
+}
+
+func readLog[Line any](ctx context.Context, c *Client, path string, query url.Values, lines int, follow bool, each func(Line)) error {
+	query["lines"], query["follow"] = []string{strconv.Itoa(lines)}, []string{strconv.FormatBool(follow)}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
-		_, err := c.watch(ctx, http.MethodGet, appPath(name, "/logs?"+query.Encode()), nil, w)
+		_, err := c.watch(ctx, http.MethodGet, path+"?"+query.Encode(), nil, w)
 		w.CloseWithError(err)
 	}()
 	var err error
-	ahead := make(chan LogLine, min(max(lines, 0), MaxLogLines)+followedAhead) // a node does not wait for a reader that pauses
+	ahead := make(chan Line, min(max(lines, 0), MaxLogLines)+followedAhead) // a node does not wait for a reader that pauses
 	go func() {
 		defer close(ahead)
-		err = ReadLogLines(r, func(line LogLine) { ahead <- line })
+		err = ReadLogLines(r, func(line Line) { ahead <- line })
 	}()
 	var cut error
 	for line := range ahead {
@@ -136,9 +142,9 @@ func (c *Client) Logs(ctx context.Context, name string, lines int, follow bool, 
 }
 
 // ReadLogLines decodes lines in JSON until r ends.
-func ReadLogLines(r io.Reader, each func(LogLine)) error {
+func ReadLogLines[Line any](r io.Reader, each func(Line)) error {
 	for decoder := json.NewDecoder(r); ; {
-		var line LogLine
+		var line Line
 		if err := decoder.Decode(&line); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
