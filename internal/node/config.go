@@ -37,6 +37,7 @@ type Config struct {
 	Remove        []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
 	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced. A wide outage is waited out for a day."`
 	RenewWithin   time.Duration `default:"24h" help:"How soon after a package update every stack runs the new files. 0 leaves them on the old ones."`
+	BootRest      time.Duration `default:"1m" env:"TIDEWELL_BOOT_REST" help:"How long a stack runs after a boot without a visitor, so that its runtime's chores do not fall into its next wake."`
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 
 	Programs     Programs       `embed:""`

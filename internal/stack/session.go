@@ -39,7 +39,8 @@ type session struct {
 
 	firing   sync.Mutex
 	wakes    sessionWakes
-	answered atomic.Bool // a pass is done
+	answered atomic.Bool                   // a pass is done
+	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
 	disk     diskWatch
 	kernel   kernelWatch
 }

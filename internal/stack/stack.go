@@ -65,6 +65,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// NoStandby keeps images here alone, until this node gives up its replica.
 	NoStandby bool
+	// BootRest is how long a stack runs after a boot without a visitor.
+	BootRest time.Duration
 	// DiskFree, if set, returns the room on a node's disk, or zero if that is not known.
 	DiskFree func(peer.ID) int64
 	// IsDown, if set, reports whether a node is listed as anything but up.
@@ -99,6 +101,7 @@ type Manager struct {
 	arrivals    *lru.Cache[uint64, time.Time] // of the requests that met a wake
 	reading     singleflight.Group            // see awaitReadable
 	withdrawn   withdrawals
+	restRoom    restRoom
 	lastID      atomic.Uint64 // of visits and orders
 	closing     atomic.Bool
 	rebooting   atomic.Bool               // see ExpectReboot
@@ -117,6 +120,7 @@ type Manager struct {
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), startedAt: time.Now(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
 	m.arrivals, _ = lru.New[uint64, time.Time](maxArrivals) // it fails only for a size below one
+	m.restRoom = newRestRoom(m.Pace.MemoryBytes())
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{

@@ -73,7 +73,7 @@ func Start(t testing.TB, opts Options) *Cluster {
 	var err error
 	c.Cluster, err = dev.Start(c.Context(), dev.Options{
 		Binary: c.Binary, Dir: c.Dir, Nodes: opts.Nodes, NodeFlags: opts.NodeFlags,
-		Env: append([]string{"TIDEWELL_FAILPOINTS=" + c.failpoints()}, opts.Env...),
+		Env: append([]string{"TIDEWELL_FAILPOINTS=" + c.failpoints(), "TIDEWELL_BOOT_REST=1s"}, opts.Env...),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -1,4 +1,4 @@
-// Package preboot boots the stacks whose next visitor would have to wait for that, and puts them to sleep.
+// Package preboot boots the stacks whose next visitor would have to wait for that, and has them sleep again.
 // An app that needs over 4.5 s to boot would refuse that visitor. See journal/design/booting-ahead.md.
 package preboot
 
@@ -45,19 +45,29 @@ type Booter struct {
 // need is a stack that would boot, as of one revision.
 type need struct {
 	revision uint64
-	due      time.Time // zero once its boot has been tried, and has left it as it is
+	due      time.Time   // zero once its boot has been tried, and has left it as it is
+	leftAt   chan uint64 // gets the revision at which that boot has left it, after its rest
 }
 
 // Note takes in what this replica knows of a stack. Each round is to name every stack, and to end with BootDue.
 func (b *Booter) Note(ctx context.Context, id app.ID, state ledger.State) {
-	switch known := b.cases[id]; {
+	known := b.cases[id]
+	if known != nil && known.leftAt != nil {
+		select {
+		case revision := <-known.leftAt:
+			*known = need{revision: revision}
+		default:
+			return
+		}
+	}
+	switch {
 	case !b.wouldBoot(ctx, id, state):
 		delete(b.cases, id)
 	case known == nil || known.revision != state.Revision:
 		if b.cases == nil {
 			b.cases = map[app.ID]*need{}
 		}
-		b.cases[id] = &need{state.Revision, time.Now().Add(settleTime)}
+		b.cases[id] = &need{revision: state.Revision, due: time.Now().Add(settleTime)}
 	}
 }
 
@@ -124,12 +134,18 @@ func (b *Booter) try(ctx context.Context, id app.ID, n *need) {
 	if err == nil {
 		err = instance.Ensure(ctx, app.Web)
 	}
-	if v.Leave(); !v.HasAnswered() && !v.InUse() {
-		_ = v.Sleep(ctx, stack.Order{}) // or else it sleeps when it is idle
-	}
-	if err != nil {
+	if v.Leave(); err == nil {
+		v.SleepOnceRested(ctx)
+	} else {
+		if !v.HasAnswered() && !v.InUse() {
+			_ = v.Sleep(ctx, stack.Order{}) // or else it sleeps when it is idle
+		}
 		b.Logger.Warn("stack was not booted ahead", "stack", id, "error", err)
 	}
-	state, _ := m.Peek(id)
-	*n = need{revision: state.Revision} // an app that fails again is left alone until something else has happened to it
+	leftAt := make(chan uint64, 1)
+	*n = need{leftAt: leftAt}
+	m.AfterRest(id, func() { // an app that fails again is left alone until something else has happened to it
+		state, _ := m.Peek(id)
+		leftAt <- state.Revision
+	})
 }

@@ -169,7 +169,7 @@ func (r *renewer) renewDue(ctx context.Context) {
 			w.retry = time.Now().Add(r.Within / 20)
 			r.waiting[id] = w
 		case err == nil:
-			r.Logger.Info("stack was renewed", "stack", id)
+			r.Stacks.AfterRest(id, func() { r.Logger.Info("stack was renewed", "stack", id) })
 			delete(r.waiting, id)
 		case ctx.Err() != nil || errors.Is(err, verb.ErrRebooting):
 			return
