@@ -1,6 +1,6 @@
 # The request log: one line, written where the response began
 
-Topic: Requests and users. The node that passes an app's response on logs it, in batches, and an entry sends its own refusals to a replica.
+Topic: The cluster and its front. The node that passes an app's response on logs it, in batches, and an entry sends its own refusals to a replica.
 
 **Problem.** In a trial as a customer, a request of 2 s and a 500 left no line anywhere, and `status` said only "woken by request". An awake request could lose at most 3%, and a wake nothing.
 
@@ -16,7 +16,7 @@ Only the choices were built, so the other ways have no measurements.
 | Filters | On each replica, over its whole log | A filter on the last lines would miss the one 500 among 30,000 |
 | A flood | The last quarter of a batch is kept for failures, wakes and slow requests | One budget would drop those as often as any |
 
-A line costs about 1.4 µs with its share of the write, and no allocation of its own (`BenchmarkAnswered`). A filter reads one in 0.44 µs.
+A line costs 1.1 to 1.4 µs with its share of the write, and no allocation of its own (`BenchmarkAnswered`). A filter reads one in 0.44 µs.
 
 **Secrets in paths.** Leaving out the query is not enough, since links for resets and invitations have their token in the path. No rule can know them. The log hides a step of 16 bytes or more that changes four times
 between letters and digits, or from small letters to capitals. That catches over 99.9% of random tokens of 32 characters, and leaves slugs and numbers. It also hides UUIDs and hashed file names, of which four characters remain to tell them apart.

@@ -11,15 +11,24 @@ import (
 	"tidewell/internal/front/requests"
 )
 
-// tally is what an exchange has passed on so far.
+// tally is what an exchange has passed on so far. A nil one counts nothing.
 type tally struct {
 	status  int           // zero until a response has begun
 	stream  time.Duration // when that of a stream did
 	in, out atomic.Int64
 }
 
-func (t *tally) addIn(bytes int)  { t.in.Add(int64(bytes)) }
-func (t *tally) addOut(bytes int) { t.out.Add(int64(bytes)) }
+func (t *tally) addIn(bytes int) {
+	if t != nil {
+		t.in.Add(int64(bytes))
+	}
+}
+
+func (t *tally) addOut(bytes int) {
+	if t != nil {
+		t.out.Add(int64(bytes))
+	}
+}
 
 // age is how long ago the request reached its entry.
 func (x *exchange) age() time.Duration { return x.atEntry + x.upload + time.Since(x.began) }
