@@ -75,8 +75,19 @@ In a cluster's own first day all nodes are new, and the bar can sink after a `re
 
 An old home still goes by the fullest disk. An old follower cannot stay behind, so it keeps its say on writes until it is upgraded. We first outvoted it too, taking its full disk as harmless. A tester showed that an app at home there then crashed and lost its cache, in 3 runs of 3.
 
+## A test that raced with a checkpoint
+
+`TestAHomeTooShortForTheImagesHandsOverByACleanStop` failed once in CI: the home's disk was full to its last byte, and stayed so. The test loads 89 MB into a table and then leaves 48 MiB free.
+But PostgreSQL still held part of that table in memory, and a volume never refuses a checkpoint the pages that a table already has. On a quiet machine it had 34 MB left to write, and the disk dipped to 26 MiB.
+With 6 MiB left, the same failure showed at once. That is a disk that has failed under an awake app, which `TestFullDiskOnTheHome` covers, and not the case that this test names. It now makes a checkpoint before it takes the room.
+
+Our first guess was the save, which also fills a disk to the end before it fails. It gives the room back within 100 ms, so it could not explain two minutes.
+Reserving the home's blocks for every page that a table has would cure the case itself, at an `fallocate` for each extension. It was not built: a disk that fills by the app's own writes is left at 256 MiB, which covers PostgreSQL's buffers.
+The run also showed a warning for each call to a paused replica, 80 a second. The pause is now logged once.
+
 ## What is left
 
 - Two short disks of one app still drop points that hold next to nothing.
 - One release can take an outvoted disk down to 32 MiB, if it had over 256 MiB when the files began to arrive.
 - A replica that can never fit tries a whole copy about once a minute.
+- A save that does not fit takes the last byte of the disk for a moment, in which another replica's write can fail.

@@ -53,7 +53,7 @@ At `7ba06d74`, on sized tmpfs. No confirmed write or mark was lost, of 11,241 wr
 |---|---|
 | Amid an upgrade, one app filled an old follower, and an app at home there lost its cache | An old node keeps its say on writes |
 | Three seconds with 200 MiB free on a home cut a long request and a command | The hand-over is called off when room returns |
-| A replica that gave up its copy never moves | [Open](../bugs/open/emptied-replica-never-moves.md) |
+| A replica that gave up its copy never moves | [Fixed later](../bugs/fixed/emptied-replica-never-moves.md) |
 | An app that has outgrown a follower is down while another node restarts | [Open](../bugs/open/outgrown-app-has-no-spare.md) |
 | A second shortage leaves an app on its short home | [Open](../bugs/open/short-home-keeps-app.md) |
 

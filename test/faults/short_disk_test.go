@@ -93,7 +93,8 @@ func TestAHomeTooShortForTheImagesHandsOverByACleanStop(t *testing.T) {
 	a := deployTenant(t, c, "shop", short)
 	before := a.writeAndRead(via)
 	c.Tidewell("psql", "shop", "--", "-c", "create table bulk (a uuid, b uuid, c uuid, d uuid)",
-		"-c", "insert into bulk select gen_random_uuid(), gen_random_uuid(), gen_random_uuid(), gen_random_uuid() from generate_series(1, 1000000)") // fills its memory
+		"-c", "insert into bulk select gen_random_uuid(), gen_random_uuid(), gen_random_uuid(), gen_random_uuid() from generate_series(1, 1000000)", // fills its memory
+		"-c", "checkpoint") // or pages that it has yet to write may take all the room, which is TestFullDiskOnTheHome's case
 
 	leaveFree(t, short.Dir, 48<<20)
 	c.Eventually("it has another home", func() bool { return a.owner() != short })

@@ -113,6 +113,7 @@ type Repairer struct {
 	making     atomic.Pointer[directory.Shard] // by the holder of refounding
 	board      forkBoard
 	risks      atomic.Pointer[Risks]
+	pleas      sync.Map // group.ID to plea
 	successors sync.Map // group.ID to peer.ID, for this node's own moves in progress
 
 	// The rest belongs to the loop.
@@ -141,6 +142,7 @@ type note struct {
 	failures    int
 	lastFailure error
 	sought      time.Time // when it last looked for its members
+	pleaded     time.Time // when it last asked to be replaced
 	notBefore   time.Time
 	listed      uint64                // index of the membership that the directory is known to have
 	askedMovers time.Time             // when it last asked whose move has left a surplus voter
@@ -179,6 +181,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, makersCall, r.serveMakers)
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
 	peer.Handle(opts.Members.Peers, crampsCall, r.serveCramps)
+	peer.Handle(opts.Members.Peers, outgrownCall, r.serveOutgrown)
 	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)
 	peer.Handle(opts.Members.Peers, notMovingCall, r.serveNotMoving)
 	r.startForks()

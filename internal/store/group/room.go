@@ -98,6 +98,17 @@ func (h *Host) Cramps(id ID) int {
 	return s.cramps
 }
 
+// IsOutgrown reports whether a replica has no data, and has found no room for a copy.
+func (h *Host) IsOutgrown(id ID) bool {
+	s := h.find(id)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.outgrown && s.machineLost
+}
+
 // noteRoom follows a fetch of the given log and its machine.
 func (f *fetch) noteRoom(fetched wal.Contents, result error) {
 	f.mu.Lock()
@@ -106,6 +117,7 @@ func (f *fetch) noteRoom(fetched wal.Contents, result error) {
 	if f.cramped = errors.Is(result, syscall.ENOSPC); f.cramped {
 		f.cramps++
 	}
+	f.outgrown = f.cramped && f.machineLost
 	if now := f.host.opts.Scheduler.Now(); !wasCramped {
 		f.crampedSince = now
 	} else if f.cramped && (!fetched.Members.Votes(f.host.opts.Self) || f.isDispensable(leastFreeBytes)) {
