@@ -54,10 +54,14 @@ func loopbackDNS(t *testing.T) string {
 
 // startPebble runs an ACME server that sends its challenges to the given addresses.
 func startPebble(t *testing.T, httpAddr, httpsAddr string) (server *httptest.Server, root *x509.Certificate) {
+	return startPebbleWith(t, httpAddr, httpsAddr, ca.Profile{})
+}
+
+func startPebbleWith(t *testing.T, httpAddr, httpsAddr string, profile ca.Profile) (server *httptest.Server, root *x509.Certificate) {
 	t.Setenv("PEBBLE_VA_NOSLEEP", "1")
 	t.Setenv("PEBBLE_WFE_NONCEREJECT", "0")
 	quiet, store := log.New(io.Discard, "", 0), db.NewMemoryStore()
-	authority := ca.New(quiet, store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {}})
+	authority := ca.New(quiet, store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": profile})
 	validator := va.New(quiet, port(httpAddr), port(httpsAddr), false, loopbackDNS(t), store)
 	front := wfe.New(quiet, store, validator, authority, []string{"pebble.test"}, false, false, 1, 1)
 	server = httptest.NewTLSServer(front.Handler())

@@ -42,6 +42,7 @@ type Source struct {
 	config Config
 	roots  *x509.CertPool
 	copies copies
+	ctx    context.Context // ends at Close
 	stop   context.CancelFunc
 	joined chan struct{} // closed by StartACME
 
@@ -83,9 +84,8 @@ func Load(config Config, copiesDir string) (*Source, error) {
 			return nil, errors.Join(fmt.Errorf("no certificate in --acme-root %s", config.ACMERoot), err)
 		}
 	}
-	var ctx context.Context
-	if ctx, s.stop = context.WithCancel(context.Background()); len(files) > 0 {
-		go s.followOwn(ctx, files)
+	if s.ctx, s.stop = context.WithCancel(context.Background()); len(files) > 0 {
+		go s.followOwn(s.ctx, files)
 	}
 	return s, nil
 }
@@ -119,7 +119,18 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, ap
 		AltHTTPPort: httpPort, AltTLSALPNPort: httpsPort, Logger: logger,
 	})
 	s.magic.Issuers = []certmagic.Issuer{s.issuer}
-	s.magic.OnEvent = (&budget{directory: dir, appAt: appAt}).after(store.beforeOrder(s.issuer))
+	ahead := &upkeep{
+		store: store, issuer: s.issuer.IssuerKey(),
+		needed: func(ctx context.Context, host string) error {
+			if s.ownsCurrent(host) {
+				return errors.New("the operator's certificate covers it")
+			}
+			return served(ctx, host)
+		},
+		renew: func(ctx context.Context, host string) error { return s.magic.RenewCertSync(ctx, host, false) },
+	}
+	s.magic.OnEvent = ahead.after(s.ctx, (&budget{directory: dir, appAt: appAt}).after(store.beforeOrder(s.issuer)))
+	go ahead.run(s.ctx, dir.Tend)
 	s.hint = (&hints{directory: dir, cache: s.cache, issuer: s.issuer.IssuerKey()}).read
 	s.fetch = s.magic.GetCertificateWithContext
 }
@@ -159,6 +170,12 @@ func (s *Source) choose(hello *tls.ClientHelloInfo, issued func(*tls.ClientHello
 		return outOfDate, nil
 	}
 	return cert, err
+}
+
+func (s *Source) ownsCurrent(host string) bool {
+	return slices.ContainsFunc(s.owned(), func(own tls.Certificate) bool {
+		return own.Leaf.VerifyHostname(host) == nil && time.Now().Before(own.Leaf.NotAfter)
+	})
 }
 
 // CheckHost fails if the host would need an issued certificate and can get none. The source may be nil.

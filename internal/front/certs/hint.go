@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,8 @@ type hints struct {
 
 func (h *hints) read(host string) <-chan singleflight.Result {
 	host = strings.ToLower(host)
-	if !certmagic.SubjectQualifiesForCert(host) || len(h.cache.AllMatchingCertificates(host)) > 0 {
+	inDate := func(cert certmagic.Certificate) bool { return !cert.Expired() } // another node may have renewed one that is not
+	if !certmagic.SubjectQualifiesForCert(host) || slices.ContainsFunc(h.cache.AllMatchingCertificates(host), inDate) {
 		return nil
 	}
 	return h.reads.DoChan(host, func() (any, error) { return h.load(host) })
