@@ -160,6 +160,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-questions](runs/fleet-questions.md) | What one machine cannot say of the fleet, and the smallest set of machines for each question. |
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
+| Tests and measurements | [fleet-share-on-machines](runs/fleet-share-on-machines.md) | The promise's own load, with a disk for each node and a network between them. |
 | Tests and measurements | [full-storm-of-c1282c40](runs/full-storm-of-c1282c40.md) | Late wakes fell from 20 to 7 of 126, and late next requests from 33 to none. The target is still missed, and the first full-size run of `fleet-share` failed. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
@@ -212,7 +213,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
-| [emptied-replica-never-moves](bugs/open/emptied-replica-never-moves.md) | C | A follower that has given up its copy for lack of room is not replaced when a larger node joins, and its node cannot be drained. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
@@ -735,6 +735,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [durable-boot-freezes-node](bugs/fixed/durable-boot-freezes-node.md) | C | The boot of a durable Redis could freeze its whole node until it was killed. | fixed |
 | [earlier-node-refuses-unclearly](bugs/fixed/earlier-node-refuses-unclearly.md) | C | What an earlier node could not do was refused without a word about upgrading. | fixed |
 | [earlier-redis-cannot-replay](bugs/fixed/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | fixed |
+| [emptied-replica-never-moves](bugs/fixed/emptied-replica-never-moves.md) | C | A follower that had given up its copy for lack of room was not replaced when a larger node joined, and its node could not be drained. | fixed |
 | [equal-disks-move-stack](bugs/fixed/equal-disks-move-stack.md) | C | A large import on disks that are all equally slow can have its stack stopped as after a crash. | fixed |
 | [exec-outlasts-freeze](bugs/fixed/exec-outlasts-freeze.md) | C | A sleep could fail if a process with threads was in `exec` just then. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
