@@ -118,6 +118,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: but for the choice among them, and rebalancing. |
 | The cluster and its front | [proxy](design/proxy.md) | Our own HTTP client, so that a request is sent once. Stands: yes. |
 | The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
+| The cluster and its front | [request-log](design/request-log.md) | The node that passes an app's response on logs it, in batches, and an entry sends its own refusals to a replica. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
 | The cluster and its front | [round-trips](design/round-trips.md) | Connections to the directory are kept, and a wake's ask rides in the TLS hello. Stands: yes. |
 | The cluster and its front | [shard-window](design/shard-window.md) | Sixteen open changes on each node could keep a slow cluster busy with nothing but their repeats. |
