@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/requests"
 	"tidewell/internal/host/applog"
+	"tidewell/internal/stack/usage"
 )
 
 const (
@@ -28,6 +29,7 @@ func (n *node) startLogs() {
 	peers := n.cluster.Peers
 	n.requests = requests.NewRecorder(requests.Options{
 		Logs: n.host.Requests(), Peers: peers, Holds: func(id app.ID) bool { return n.cluster.Groups.Holds(directory.GroupID(id)) },
+		Refused: func(id app.ID, count int64) { n.stacks.Outbox.Add(id, usage.Amounts{usage.Refused: count}) },
 	})
 	peer.Handle(peers, inheritLogCall, n.inheritInto(n.host.Logs()))
 	peer.Handle(peers, inheritRequestsCall, n.inheritInto(n.host.Requests()))

@@ -145,6 +145,7 @@ func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membe
 	if errors.Is(err, stack.ErrInUse) {
 		return repair.ErrInUse
 	} else if err == nil {
+		n.stacks.SettleBeforeLeaving(ctx, id)
 		err = n.bequeathLogs(ctx, id, successor)
 	}
 	return err

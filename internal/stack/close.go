@@ -30,6 +30,9 @@ func (m *Manager) Close(ctx context.Context) {
 		})
 	}
 	evictions.Wait()
+	settling, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	m.Outbox.SettleAll(settling)
 	m.cancel()
 	m.background.Wait()
 	m.Keeper.Wait()

@@ -125,7 +125,7 @@ func (v Visit) SealForGood(ctx context.Context) error {
 	if err := s.Tenure().Confirm(confirming); err != nil { // so that an owner which is cut off leaves no record to commit later
 		return fmt.Errorf("nothing was deleted: %w", err)
 	}
-	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindSeal, Seal: ledger.Seal{Destroyed: true}}); err != nil {
+	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindSeal, Seal: ledger.Seal{Destroyed: true}, Usage: s.UsageSoFar()}); err != nil {
 		return fmt.Errorf("the destruction may or may not have been recorded, and if the app answers again it was not: %w", err)
 	}
 	s.resident.tell(life.Lost{Epoch: s.number, Cause: life.ErrAsleep, Sealed: true})

@@ -29,6 +29,7 @@ import (
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
+	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/group"
 )
 
@@ -91,6 +92,8 @@ type Options struct {
 type Manager struct {
 	Options
 	Keeper *standby.Keeper
+	// Outbox takes what a replica has used outside an epoch.
+	Outbox *usage.Outbox
 
 	self        peer.ID
 	startedAt   time.Time
@@ -143,6 +146,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, lendCall, m.serveLend)
 	peer.Handle(m.Peers, adoptedCall, m.serveAdopted)
 	peer.Handle(m.Peers, clockCall, serveClock)
+	m.serveUsage()
 	m.background.Go(m.scrubForever)
 	m.background.Go(m.trimHistoriesForever)
 	return m

@@ -28,6 +28,8 @@ type Status struct {
 	Origin        ledger.Origin
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
+	// HeldBytes is what all volumes hold, and UsedUnix when the stack was last used, or zero.
+	HeldBytes, UsedUnix int64
 	// Failure says why State is app.Failing.
 	Failure string
 	// Behind lists the replicas that lack much of the data, or are not heard from. Summary leaves it out.
@@ -90,7 +92,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
-	status.Origin = state.Origin
+	status.Origin, status.HeldBytes, status.UsedUnix = state.Origin, state.HeldBytes(), state.Usage.UsedUnix
 	m.describeVolumes(state.State, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]
@@ -105,6 +107,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	if s := m.session(id); s != nil {
 		s.describe(&status)
+		status.UsedUnix = max(status.UsedUnix, s.Meter.Report(time.Now()).UsedUnix)
 		status.Failure = s.Failure(state.State)
 	} else if !state.Open {
 		status.Failure = state.Failure

@@ -48,7 +48,7 @@ func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visi
 
 // Leave must be called once.
 func (v Visit) Leave() {
-	v.user.lastAsk.Store(&v.user.ask)
+	v.user.noteUse()
 	v.user.leave(life.Left{})
 }
 

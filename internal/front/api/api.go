@@ -63,6 +63,7 @@ type API struct {
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches
 	lastOrigins                      atomic.Pointer[readOrigins]
+	ranking                          sync.Mutex // see serveTop
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -93,6 +94,7 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/tokens", token.Operate, a.listTokens)
 	a.Handle("POST /v1/tokens", token.Operate, a.createToken)
 	a.Handle("DELETE /v1/tokens/{token}", token.Operate, a.revokeToken)
+	a.Handle("GET /v1/top", token.Operate, a.top)
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
 	a.Handle("GET /v1/apps", token.Operate, a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
@@ -104,6 +106,7 @@ func New(opts Options) *API {
 	a.Handle("DELETE /v1/apps/{name}/domains/{host}", token.Change, a.removeDomain)
 
 	a.handleAtHome("GET /v1/apps/{name}", token.View, nil, a.status)
+	a.handleAtHome("GET /v1/apps/{name}/usage", token.View, needsLevelSeven, a.usage)
 	a.handleAtHome("DELETE /v1/apps/{name}", token.Destroy, a.noteIfDeleted, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", token.Change, nil, a.sleep)
 	a.handleAtHome("POST /v1/apps/{name}/move", token.Change, nil, a.move)
@@ -128,6 +131,7 @@ func New(opts Options) *API {
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, topCall, a.serveTop)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed

@@ -36,12 +36,16 @@ type summary struct {
 	Replicas []peer.ID `cbor:"5,keyasint"`
 	Full     []string  `cbor:"6,keyasint,omitempty"`
 	Outdated bool      `cbor:"7,keyasint,omitempty"`
+
+	HeldBytes int64 `cbor:"54,keyasint,omitempty"`
+	UsedUnix  int64 `cbor:"55,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
 	return summary{
 		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
 		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated,
+		HeldBytes: s.HeldBytes, UsedUnix: s.UsedUnix,
 	}
 }
 

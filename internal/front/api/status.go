@@ -45,6 +45,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 func (a *API) describe(id app.ID, s summary) client.App {
 	described := client.App{Name: id.Name(), State: s.State, Failure: s.Failure, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
 	described.HomeSilent, described.Forks = s.State == app.Unknown, a.forksOf(id)
+	described.DiskBytes, described.LastUsed = s.HeldBytes, timeOfUse(s.UsedUnix)
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)
 	}

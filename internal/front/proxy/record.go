@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/front/requests"
+	"tidewell/internal/stack/usage"
 )
 
 // tally is what an exchange has passed on so far. A nil one counts nothing.
@@ -16,18 +17,43 @@ type tally struct {
 	status  int           // zero until a response has begun
 	stream  time.Duration // when that of a stream did
 	in, out atomic.Int64
+
+	meter    atomic.Pointer[usage.Meter] // nil until the app has answered, and on an entry
+	unbilled atomic.Int64                // of in
 }
 
 func (t *tally) addIn(bytes int) {
-	if t != nil {
-		t.in.Add(int64(bytes))
+	if t == nil {
+		return
+	}
+	t.in.Add(int64(bytes))
+	t.unbilled.Add(int64(bytes))
+	if meter := t.meter.Load(); meter != nil {
+		meter.Add(usage.BytesIn, t.unbilled.Swap(0))
 	}
 }
 
 func (t *tally) addOut(bytes int) {
-	if t != nil {
-		t.out.Add(int64(bytes))
+	if t == nil {
+		return
 	}
+	t.out.Add(int64(bytes))
+	if meter := t.meter.Load(); meter != nil {
+		meter.Add(usage.BytesOut, int64(bytes))
+	}
+}
+
+// billTo counts the request, and from now on its bytes as they pass: a stream may outlive its node.
+func (t *tally) billTo(meter *usage.Meter, status int) {
+	for measure, count := range usage.Response(status) {
+		meter.Add(usage.Measure(measure), count)
+	}
+	t.meter.Store(meter)
+	t.addIn(0)
+}
+
+func (t *tally) amounts() usage.Amounts {
+	return usage.Response(t.status).Plus(usage.Amounts{usage.BytesIn: t.in.Load(), usage.BytesOut: t.out.Load()})
 }
 
 // age is how long ago the request reached its entry.

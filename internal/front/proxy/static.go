@@ -25,5 +25,8 @@ func (p *Proxy) serveSite(hold context.Context, x *exchange) (isSite bool, _ err
 	x.closeIfBodyUnread()
 	x.tally.status = http.StatusOK
 	site.ServeHTTP(talliedWriter{x.w, &x.tally}, x.r)
+	if p.opts.CountSite != nil {
+		p.opts.CountSite(x.ask.ID, x.tally.amounts())
+	}
 	return true, nil
 }

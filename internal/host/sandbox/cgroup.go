@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -45,6 +46,8 @@ type cgroup struct {
 	// Of one that holds others.
 	idle  chan *cgroup
 	pools map[string]*cgroup
+	// earlierCPU is what its former tenants have used.
+	earlierCPU time.Duration
 }
 
 // take returns a cgroup for a box.

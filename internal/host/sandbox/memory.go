@@ -3,9 +3,6 @@ package sandbox
 import (
 	"fmt"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 )
 
 // tenantOOMScore has the kernel kill the largest tenant, and never the node, when a whole machine runs out of memory.
@@ -17,16 +14,9 @@ func (c *Cell) putFirstInLine() error {
 }
 
 // ResidentBytes returns the memory of the cell that no file holds, or 0 if it has no cgroup.
-func (c *Cell) ResidentBytes() (sum int64) {
+func (c *Cell) ResidentBytes() int64 {
 	if c.cgroup == nil {
 		return 0
 	}
-	stat, _ := os.ReadFile(c.cgroup.path("memory", "memory.stat"))
-	for line := range strings.Lines(string(stat)) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains([]string{"rss", "anon", "shmem"}, name) {
-			bytes, _ := strconv.ParseInt(value, 10, 64)
-			sum += bytes
-		}
-	}
-	return sum
+	return c.cgroup.sumOfMemory("rss", "anon", "shmem")
 }

@@ -10,10 +10,11 @@ import (
 type shares struct {
 	cgroup *cgroup
 
-	mu      sync.Mutex
-	cpus    float64
-	lifts   int
-	tenants map[*Tenant]struct{}
+	mu       sync.Mutex
+	cpus     float64
+	lifts    int
+	isClosed bool
+	tenants  map[*Tenant]struct{}
 }
 
 // LimitCPU bounds all of the box's cells together; zero means no limit. While
@@ -81,6 +82,9 @@ func (s *shares) widenPool(t *Tenant) (*cgroup, error) {
 func (s *shares) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.cgroup != nil { // now, and not in the next tenant's wake
+		s.cgroup.earlierCPU, _ = s.cgroup.usedCPU()
+	}
 	s.cgroup.release()
-	s.cgroup = nil
+	s.cgroup, s.isClosed = nil, true
 }

@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
@@ -34,6 +35,8 @@ type Epoch struct {
 	Unwell atomic.Bool
 	// WakeBytes were faulted in before the first answer.
 	WakeBytes atomic.Int64
+	// Meter counts what the epoch costs.
+	Meter usage.Meter
 
 	node   Node
 	ctx    context.Context
@@ -58,7 +61,8 @@ type Epoch struct {
 	instance  Instance      // nil until something must run
 	resealing chan struct{} // closed once a save that found no instance is undone
 	deferred  *deferredRelease
-	loss      error // of the cache, in the seal
+	sampler   *time.Timer // of the usage
+	loss      error       // of the cache, in the seal
 
 	rewind      *Rewind
 	rewindTaken bool // from a Save until its Thaw
@@ -114,6 +118,7 @@ func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (er
 	}
 	e.tenure, err = ledger.Claim(ctx, e.log, ledger.Activation{Owner: self, Revision: e.Before.Revision, Nonce: e.Nonce, Resume: e.Likely})
 	if err == nil {
+		e.watchUsage()
 		failpoint.Hit("wake.claimed")
 	}
 	return err
@@ -141,6 +146,7 @@ func (e *Epoch) TearDown(afterKill func()) {
 	if e.tenure != nil {
 		e.tenure.End(context.Cause(e.ctx))
 	}
+	e.stopWatchingUsage()
 	e.Pool.CloseIdle()
 	for _, part := range app.Parts {
 		e.mounts[part].abort()

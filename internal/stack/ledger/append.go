@@ -31,6 +31,9 @@ func (t *Tenure) Append(record Record) <-chan error {
 	if record.Kind == KindWatch || record.Kind == KindFire || record.Kind == KindSeal {
 		record.Watch = t.machine.State().newWatch()
 	}
+	if record.Usage.Unix != 0 {
+		record.Usage.DiskBytes = t.machine.State().HeldBytes()
+	}
 	record, err := format.Fit(record, record.Level)
 	if err != nil {
 		done <- err

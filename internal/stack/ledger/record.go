@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/format"
+	"tidewell/internal/stack/usage"
 )
 
 const (
@@ -43,9 +44,10 @@ const (
 	KindWatch
 	KindDomains
 	KindPoint
+	KindUsage // from format.Seven on
 )
 
-// Record is one entry of a stack's log. All but an activation carry the epoch of
+// Record is one entry of a stack's log. All but an activation and a KindUsage carry the epoch of
 // the owner that wrote them, and their place in its sequence.
 type Record struct {
 	Level format.Level `cbor:"-"`
@@ -73,6 +75,8 @@ type Record struct {
 	Rewind Rewind `cbor:"71,keyasint,omitzero" level:"5"`
 	// Origin makes a first release that of a fork.
 	Origin Origin `cbor:"80,keyasint,omitzero" level:"5"`
+	// Usage is all that a KindUsage has. A seal has its epoch's last.
+	Usage usage.Report `cbor:"154,keyasint,omitzero" level:"7,optional"`
 }
 
 // Rewind takes the volumes back to a point, and leaves the cache's file stale.
@@ -167,7 +171,7 @@ func Decode(b []byte) (Record, error) {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
-	if kind < KindActivate || kind > KindPoint || int(b[2]) >= len(storedParts) {
+	if kind < KindActivate || kind > KindUsage || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
 	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/volume"
 )
 
@@ -44,5 +45,6 @@ func (m *Machine) dropDamagedPoints(index uint64) {
 func (m *Machine) Detach() {
 	state := m.State()
 	state.Origin.ExpiresUnix, state.Destroyed = 0, false
+	state.Usage = usage.Book{} // the stack that it was copied from has been billed
 	m.setState(state)
 }

@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
+	"tidewell/internal/stack/usage"
 )
 
 // How much history a stack keeps.
@@ -57,6 +58,8 @@ type State struct {
 
 	History History `cbor:"70,keyasint,omitzero" level:"5"`
 	Origin  Origin  `cbor:"80,keyasint,omitzero" level:"5"`
+
+	Usage usage.Book `cbor:"154,keyasint,omitzero" level:"7"`
 
 	// Domains are host names that the directory gives to no other stack while they are here. Some of the stack's may be missing.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
@@ -135,6 +138,9 @@ func (s State) Holds(epoch uint64) bool {
 // Apply judges the record at index and, if it is accepted, takes it in.
 func (s *State) Apply(index uint64, r Record) Verdict {
 	s.Applied = index
+	if r.Kind == KindUsage {
+		return s.enterUsage(r)
+	}
 	verdict := s.judge(r)
 	if verdict != Accepted {
 		return verdict
@@ -154,6 +160,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		}
 		s.Epoch, s.Open, s.Seq, s.Destroyed = index, true, 0, false
 		s.Owner, s.Nonce = r.Activate.Owner, r.Activate.Nonce
+		s.Usage.Epoch = usage.Amounts{}
 		s.spend(r.Activate.Resume...)
 	case KindWrite:
 		*s.written(r.Part) = index
@@ -165,6 +172,10 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.Open, s.Sealed, s.Used, s.Unwell = false, r.Seal.Sealed, r.Seal.Used, r.Seal.Unwell
 		s.WakeUnix = r.Seal.WakeUnix
 		s.Destroyed = r.Seal.Destroyed
+		if r.Usage.Unix != 0 {
+			s.Usage.Enter(r.Usage)
+		}
+		s.Usage.Epoch = usage.Amounts{}
 	case KindCache:
 		s.DurableCache = r.DurableCache
 	case KindDomains:

@@ -24,7 +24,7 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	defer warnOfGaps(found.Lacks)
 	apps, outdated := found.Items, 0
-	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
+	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS", "SIZE", "LAST-USE"}, func(a client.App) []string {
 		notes := warnings(a)
 		if failure := cmp.Or(a.Error, a.Failure); failure != "" {
 			notes = slices.Insert(notes, 0, failure)
@@ -32,7 +32,8 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 		if a.Outdated {
 			outdated, notes = outdated+1, append(notes, "outdated")
 		}
-		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), strings.Join(notes, "; ")}
+		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","),
+			strings.ReplaceAll(showBytes(a.DiskBytes), " ", ""), showAge(a.LastUsed), strings.Join(notes, "; ")}
 	})
 	if outdated > 0 {
 		fmt.Fprintf(os.Stderr, "%d of %d wait to be renewed after an update of their node\n", outdated, len(apps))

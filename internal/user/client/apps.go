@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
@@ -29,6 +30,9 @@ type App struct {
 	HomeSilent bool     `json:"home_silent,omitempty"`
 	Replicas   []string `json:"replicas"`
 	Version    int      `json:"version"`
+	// DiskBytes is what its volumes hold. LastUsed is its last request, tunnel, command, scheduled call or deploy.
+	DiskBytes int64     `json:"disk_bytes"`
+	LastUsed  time.Time `json:"last_used,omitzero"`
 	// Full has a sentence for each volume that has no room.
 	Full []string `json:"full,omitempty"`
 	// Forks lists the copies that have writes which the app lacks.

@@ -1,0 +1,66 @@
+package epoch
+
+import (
+	"context"
+	"time"
+
+	"tidewell/internal/stack/usage"
+)
+
+// sample leaves an epoch in which nothing has run at zero. A look at the memory is the dearer half.
+func (e *Epoch) sample(withMemory bool) {
+	if instance := e.Running(); instance != nil {
+		if used, ok := instance.Usage(withMemory); ok {
+			e.Meter.Sample(used.Since, time.Now(), used.CPU, used.MemoryBytes)
+		}
+	}
+}
+
+// UsageSoFar returns the report that would be made now.
+func (e *Epoch) UsageSoFar() usage.Report {
+	e.sample(true)
+	return e.Meter.Report(e.now())
+}
+
+// ReportUsage commits what the epoch has used so far.
+func (e *Epoch) ReportUsage(ctx context.Context) error {
+	report := e.UsageSoFar()
+	if report.Amounts == (usage.Amounts{}) {
+		return nil
+	}
+	err := e.tenure.Report(ctx, report)
+	if err == nil {
+		e.Meter.Reported()
+	}
+	return err
+}
+
+// watchUsage samples and reports until the epoch ends, with no goroutine in between. Most wakes are over before its first report.
+func (e *Epoch) watchUsage() {
+	unreported := time.Duration(0)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sampler = time.AfterFunc(usage.SampleGap, func() {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(e.ctx, usage.PostTime)
+		defer cancel()
+		if unreported += usage.SampleGap; unreported < usage.ReportGap {
+			e.sample(true)
+		} else if e.ReportUsage(ctx) == nil {
+			unreported = 0
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if e.ctx.Err() == nil {
+			e.sampler.Reset(usage.SampleGap - time.Since(began))
+		}
+	})
+}
+
+func (e *Epoch) stopWatchingUsage() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.sampler != nil {
+		e.sampler.Stop()
+	}
+}

@@ -1,0 +1,184 @@
+package stack
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/format"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/usage"
+)
+
+const (
+	postUsageCall, settleUsageCall, readUsageCall = "usage.post", "usage.settle", "usage.read"
+	// settleTime is how long a reader waits for the counts that replicas have in memory.
+	settleTime = time.Second
+)
+
+// Usage is one replica's copy of a stack's book.
+type Usage struct {
+	Book      usage.Book   `cbor:"1,keyasint"`
+	Applied   uint64       `cbor:"2,keyasint"`
+	DiskBytes int64        `cbor:"3,keyasint"`
+	Level     format.Level `cbor:"4,keyasint"`
+	// Unconfirmed says that no quorum answered, or that a replica's latest counts may be missing.
+	Unconfirmed bool `cbor:"-"`
+}
+
+func usageIn(state ledger.State) Usage {
+	return Usage{Book: state.Usage, Applied: state.Applied, DiskBytes: state.HeldBytes(), Level: state.Level}
+}
+
+type postedUsage struct {
+	ID     app.ID       `cbor:"1,keyasint"`
+	Report usage.Report `cbor:"2,keyasint"`
+}
+
+func (m *Manager) serveUsage() {
+	m.Outbox = usage.NewOutbox(m.ctx, m.postUsage)
+	peer.Handle(m.Peers, postUsageCall, func(ctx context.Context, _ peer.ID, posted postedUsage) (struct{}, error) {
+		return struct{}{}, m.commitUsage(ctx, posted)
+	})
+	peer.Handle(m.Peers, settleUsageCall, func(ctx context.Context, _ peer.ID, id app.ID) (struct{}, error) {
+		err := m.Outbox.Settle(ctx, id)
+		if s := m.claimedSession(id); s != nil {
+			err = errors.Join(err, s.ReportUsage(ctx))
+		}
+		return struct{}{}, err
+	})
+	peer.Handle(m.Peers, readUsageCall, func(_ context.Context, _ peer.ID, id app.ID) (Usage, error) {
+		state, err := m.Peek(id)
+		return usageIn(state.State), err
+	})
+}
+
+func (m *Manager) claimedSession(id app.ID) *session {
+	if s := m.session(id); s != nil {
+		if number, _ := s.Claimed(); number != 0 {
+			return s
+		}
+	}
+	return nil
+}
+
+// postUsage gives a report to the replica that is likely to lead the log, or to lead it next, so that no owner is deposed.
+func (m *Manager) postUsage(ctx context.Context, id app.ID, report usage.Report) error {
+	state, err := m.Peek(id)
+	if errors.Is(err, ErrUnknown) || err == nil && (state.Destroyed || !m.countsUsage(id)) {
+		return nil
+	}
+	log, err := m.Groups.Open(directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	to := m.self
+	for _, node := range []peer.ID{state.Owner, log.Leader()} {
+		if slices.Contains(m.Replicas(id), node) && !m.isListedDown(node) {
+			to = node
+		}
+	}
+	_, err = peer.Call[struct{}](ctx, m.Peers, to, postUsageCall, postedUsage{id, report})
+	return err
+}
+
+func (m *Manager) isListedDown(node peer.ID) bool { return m.IsDown != nil && m.IsDown(node) }
+
+// countsUsage reports whether all the stack's replicas could keep it.
+func (m *Manager) countsUsage(id app.ID) bool {
+	state, _ := m.Peek(id)
+	return state.Level >= format.Seven || m.LevelOf == nil || !slices.ContainsFunc(m.Replicas(id), func(node peer.ID) bool { return m.LevelOf(node) < format.Seven })
+}
+
+func (m *Manager) commitUsage(ctx context.Context, posted postedUsage) error {
+	if s := m.session(posted.ID); s != nil {
+		if err := s.AwaitClaim(ctx); err != nil {
+			return err
+		}
+		return s.Tenure().Report(ctx, posted.Report)
+	}
+	log, err := m.Groups.Open(directory.GroupID(posted.ID))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return ledger.ReportWithoutTenure(ctx, log, posted.Report)
+}
+
+// Usage returns the stack's book, once the replicas have committed what they had in memory. So no later one has less. It wakes nothing.
+func (m *Manager) Usage(ctx context.Context, id app.ID) (Usage, error) {
+	up := slices.DeleteFunc(m.Replicas(id), m.isListedDown)
+	_, settled := askEach[struct{}](ctx, m, up, settleUsageCall, id)
+	state, confirmed, err := m.bestKnown(ctx, id)
+	if err != nil {
+		return Usage{}, err
+	}
+	best := usageIn(state)
+	copies, _ := askEach[Usage](ctx, m, settled, readUsageCall, id) // a follower hears of a commit a moment late
+	for _, copied := range copies {
+		if copied.Applied > best.Applied {
+			best = copied
+		}
+	}
+	if best.Unconfirmed = !confirmed || len(settled) < len(up); m.countsUsage(id) {
+		best.Level = max(best.Level, format.Seven)
+	}
+	return best, nil
+}
+
+func askEach[Answer any](ctx context.Context, m *Manager, nodes []peer.ID, call string, id app.ID) (answers []Answer, from []peer.ID) {
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			if answer, err := peer.Call[Answer](ctx, m.Peers, node, call, id); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers, from = append(answers, answer), append(from, node)
+			}
+		})
+	}
+	calls.Wait()
+	return answers, from
+}
+
+// SettleBeforeLeaving commits what this replica has in memory, if that is quick.
+func (m *Manager) SettleBeforeLeaving(ctx context.Context, id app.ID) {
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	_ = m.Outbox.Settle(ctx, id)
+}
+
+// PeekUsage returns this replica's copy, with what the stack has used here since its last report. It asks nobody.
+func (m *Manager) PeekUsage(id app.ID) (_ Usage, isHome bool, _ error) {
+	state, err := m.Peek(id)
+	if err == nil && state.Destroyed {
+		err = ErrDestroyed
+	}
+	if s := m.claimedSession(id); s != nil && state.Holds(s.Tenure().Epoch()) {
+		report := s.UsageSoFar()
+		report.DiskBytes = state.HeldBytes()
+		state.Usage.Enter(report)
+		isHome = true
+	}
+	return usageIn(state.State), isHome, err
+}
+
+// Meter counts the traffic of the pass.
+func (p *Pass) Meter() *usage.Meter { return &p.session.Meter }
+
+// noteUse is for a visit that puts sleep off. The platform's own errands are no use of the app.
+func (v *visitor) noteUse() {
+	v.lastAsk.Store(&v.ask)
+	if cause := Purpose(v.ask.Cause); v.ask.Wake != "" && cause != ToMove && cause != ToRenew || cause == ToDeploy || cause == ToRun {
+		v.Meter.NoteUse(time.Now())
+	}
+}

@@ -1,0 +1,131 @@
+package usage
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+)
+
+// PostTime bounds one try to get a report into a log.
+const PostTime = 5 * time.Second
+
+// Outbox holds what this node has counted for stacks outside their epochs, until their logs have it. A stack with nothing there costs nothing.
+type Outbox struct {
+	ctx  context.Context
+	id   uint64
+	post func(context.Context, app.ID, Report) error
+
+	mu      sync.Mutex
+	number  uint64
+	waiting map[app.ID]*pending
+}
+
+type pending struct {
+	turn  chan struct{} // has a token while one of its reports is on its way
+	timer *time.Timer
+
+	// Guarded by Outbox.mu:
+	fresh    Amounts
+	usedUnix int64
+	sent     *Report // which may or may not have committed, and so is sent again as it is
+}
+
+// NewOutbox returns one that works until ctx ends. Post returns nil once a report has committed, or never can.
+func NewOutbox(ctx context.Context, post func(context.Context, app.ID, Report) error) *Outbox {
+	return &Outbox{ctx: ctx, id: rand.Uint64() | 1, post: post, waiting: map[app.ID]*pending{}}
+}
+
+// Add counts more. It does not wait.
+func (o *Outbox) Add(id app.ID, more Amounts) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p := o.waiting[id]
+	if p == nil {
+		p = &pending{turn: make(chan struct{}, 1)}
+		p.timer, o.waiting[id] = time.AfterFunc(ReportGap, func() { o.settleWhenDue(id, p) }), p
+	}
+	if p.fresh = p.fresh.Plus(more); more[Requests] > 0 {
+		p.usedUnix = time.Now().Unix()
+	}
+}
+
+func (o *Outbox) settleWhenDue(id app.ID, p *pending) {
+	ctx, cancel := context.WithTimeout(o.ctx, PostTime)
+	defer cancel()
+	gap := ReportGap
+	if o.Settle(ctx, id) != nil {
+		gap = PostTime
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting[id] == p && o.ctx.Err() == nil {
+		p.timer.Reset(gap)
+	}
+}
+
+// Settle returns nil once the stack's log has all that was added before.
+func (o *Outbox) Settle(ctx context.Context, id app.ID) error {
+	o.mu.Lock()
+	p := o.waiting[id]
+	o.mu.Unlock()
+	if p == nil {
+		return nil
+	}
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		report, isRepeat := o.next(p)
+		if report != nil {
+			if err := o.post(ctx, id, *report); err != nil {
+				return err
+			}
+		}
+		if o.posted(id, p); !isRepeat {
+			return nil
+		}
+	}
+}
+
+func (o *Outbox) next(p *pending) (_ *Report, isRepeat bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if isRepeat = p.sent != nil; !isRepeat && p.fresh != (Amounts{}) {
+		o.number++
+		p.sent = &Report{Unix: time.Now().Unix(), Amounts: p.fresh, UsedUnix: p.usedUnix, Sender: Sender{o.id, o.number}}
+		p.fresh, p.usedUnix = Amounts{}, 0
+	}
+	return p.sent, isRepeat
+}
+
+func (o *Outbox) posted(id app.ID, p *pending) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p.sent = nil; p.fresh == (Amounts{}) && o.waiting[id] == p {
+		p.timer.Stop()
+		delete(o.waiting, id)
+	}
+}
+
+// SettleAll is for a node that stops. What fails is lost.
+func (o *Outbox) SettleAll(ctx context.Context) {
+	o.mu.Lock()
+	ids := slices.Collect(maps.Keys(o.waiting))
+	o.mu.Unlock()
+	var posts errgroup.Group
+	posts.SetLimit(64)
+	for _, id := range ids {
+		posts.Go(func() error { return o.Settle(ctx, id) })
+	}
+	_ = posts.Wait()
+}

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"tidewell/internal/stack/usage"
+	"tidewell/internal/user/client"
+)
+
+type usageVerb struct {
+	App    appArg     `embed:""`
+	Since  moment     `default:"30d" placeholder:"TIME" help:"Start at this time, or this long ago (default: 30d)."`
+	Until  moment     `placeholder:"TIME" help:"End before this time."`
+	By     string     `placeholder:"STEP" help:"Show a row for each hour, day or month, in UTC."`
+	Format tableFlags `embed:""`
+}
+
+func (v *usageVerb) Run(ctx context.Context, api *client.Client) error {
+	found, err := api.Usage(ctx, v.App.Name, usage.Window{Since: v.Since.Time, Until: v.Until.Time}, v.By)
+	if err != nil {
+		return err
+	}
+	if found.Unconfirmed {
+		defer fmt.Fprintln(os.Stderr, "some of its replicas do not answer, so the latest counts may be missing")
+	}
+	if v.Format.JSON {
+		return printJSON(found)
+	} else if v.Format.CSV {
+		rows := [][]string{figureNames}
+		for _, period := range found.Periods {
+			rows = append(rows, exactFigures(found.Name, period))
+		}
+		return printCSV(rows...)
+	}
+	rows := [][]string{slices.Concat([]string{"PERIOD (UTC)"}, figureHeads, []string{"PEAK DISK"})}
+	add := func(label string, f usage.Figures) {
+		rows = append(rows, slices.Concat([]string{label}, showFigures(f), []string{showBytes(f.PeakDiskBytes)}))
+	}
+	for _, period := range found.Periods {
+		add(showPeriod(period), period)
+	}
+	add("since "+found.Total.Start.Format("2006-01-02 15:04"), found.Total)
+	return printTable(rows)
+}
+
+type topVerb struct {
+	By     string     `default:"cpu" help:"Rank by cpu, memory, awake, wakes, requests, errors or disk."`
+	Since  moment     `default:"1h" placeholder:"TIME" help:"Start with the hour that has this time, or this long ago (default: 1h)."`
+	Limit  int        `short:"n" default:"20" help:"Show this many apps."`
+	Format tableFlags `embed:""`
+}
+
+func (v *topVerb) Run(ctx context.Context, api *client.Client) error {
+	found, err := api.Top(ctx, usage.Window{Since: v.Since.Time}, v.By, v.Limit)
+	if err != nil {
+		return err
+	}
+	defer warnOfGaps(found.Lacks)
+	if v.Format.CSV {
+		rows := [][]string{append(slices.Clip(figureNames), "disk_bytes")}
+		for _, u := range found.Items {
+			rows = append(rows, append(exactFigures(u.Name, u.Figures), strconv.FormatInt(u.DiskBytes, 10)))
+		}
+		return printCSV(rows...)
+	}
+	return printList(jsonFlag{v.Format.JSON}, found.Items, slices.Concat([]string{"NAME"}, figureHeads, []string{"DISK"}), func(u client.AppUsage) []string {
+		return slices.Concat([]string{u.Name}, showFigures(u.Figures), []string{showBytes(u.DiskBytes)})
+	})
+}
+
+var figureHeads = []string{"AWAKE", "CPU", "MEMORY", "PEAK", "WAKES", "REQUESTS", "5XX", "REFUSED", "IN", "OUT"}
+
+func showFigures(f usage.Figures) []string {
+	return []string{
+		showSeconds(f.AwakeSeconds), showSeconds(f.CPUSeconds), fmt.Sprintf("%.3f GiB-h", f.MemoryMiBSeconds/1024/3600), showBytes(f.PeakMemoryBytes),
+		fmt.Sprint(f.Wakes), fmt.Sprint(f.Requests), fmt.Sprint(f.Errors), fmt.Sprint(f.Refused), showBytes(f.BytesIn), showBytes(f.BytesOut),
+	}
+}
+
+// figureNames are those of the JSON.
+var figureNames = []string{
+	"name", "start", "end", "awake_seconds", "cpu_seconds", "memory_mib_seconds", "peak_memory_bytes",
+	"wakes", "requests", "errors", "refused", "bytes_in", "bytes_out", "peak_disk_bytes",
+}
+
+func exactFigures(name string, f usage.Figures) []string {
+	cells := []string{name, f.Start.Format(time.RFC3339), f.End.Format(time.RFC3339)}
+	for _, number := range []float64{f.AwakeSeconds, f.CPUSeconds, f.MemoryMiBSeconds} {
+		cells = append(cells, strconv.FormatFloat(number, 'f', -1, 64))
+	}
+	for _, count := range []int64{f.PeakMemoryBytes, f.Wakes, f.Requests, f.Errors, f.Refused, f.BytesIn, f.BytesOut, f.PeakDiskBytes} {
+		cells = append(cells, strconv.FormatInt(count, 10))
+	}
+	return cells
+}
+
+func showSeconds(seconds float64) string {
+	if seconds < 60 {
+		return fmt.Sprintf("%.2fs", seconds)
+	}
+	return (time.Duration(seconds+0.5) * time.Second).String()
+}
+
+func showPeriod(f usage.Figures) string {
+	switch days := f.End.Sub(f.Start).Hours() / 24; {
+	case days < 1:
+		return f.Start.Format("2006-01-02 15:04")
+	case days == 1:
+		return f.Start.Format(time.DateOnly)
+	case days <= 31:
+		return f.Start.Format("2006-01")
+	}
+	return f.Start.Format("2006")
+}
+
+// showAge is one word, as a script may split a listing at spaces.
+func showAge(at time.Time) string {
+	switch age := time.Since(at); {
+	case at.IsZero():
+		return "-"
+	case age < time.Minute:
+		return fmt.Sprintf("%ds", max(age, 0)/time.Second)
+	case age < time.Hour:
+		return fmt.Sprintf("%dm", age/time.Minute)
+	case age < 48*time.Hour:
+		return fmt.Sprintf("%dh", age/time.Hour)
+	default:
+		return fmt.Sprintf("%dd", age/(24*time.Hour))
+	}
+}

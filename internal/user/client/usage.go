@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"tidewell/internal/stack/usage"
+)
+
+// Usage is what one app has used.
+type Usage struct {
+	Name  string        `json:"name"`
+	Total usage.Figures `json:"total"`
+	// Periods add up to Total. Those in which nothing happened are left out.
+	Periods []usage.Figures `json:"periods"`
+	// DiskBytes is what its volumes hold now.
+	DiskBytes int64     `json:"disk_bytes"`
+	LastUsed  time.Time `json:"last_used,omitzero"`
+	// Unconfirmed says that the latest counts may be missing, since replicas did not answer.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// AppUsage is one line of Top.
+type AppUsage struct {
+	Name string `json:"name"`
+	usage.Figures
+	DiskBytes int64 `json:"disk_bytes"`
+}
+
+// MaxTop is the most apps that Top returns.
+const MaxTop = 1000
+
+func windowQuery(w usage.Window, by string) url.Values {
+	query := url.Values{"by": {by}}
+	for name, at := range map[string]time.Time{"since": w.Since, "until": w.Until} {
+		if !at.IsZero() {
+			query.Set(name, at.UTC().Format(time.RFC3339))
+		}
+	}
+	return query
+}
+
+// Usage adds up a window, by default the last 30 days, in steps of an "hour", a "day" or a "month". With no step it picks one. It wakes nothing.
+func (c *Client) Usage(ctx context.Context, name string, w usage.Window, step string) (Usage, error) {
+	return call[Usage](ctx, c, http.MethodGet, appPath(name, "/usage?"+windowQuery(w, step).Encode()), nil)
+}
+
+// Top returns the apps of the whole cluster that have used the most of something, by default in the last hour. It wakes nothing.
+func (c *Client) Top(ctx context.Context, w usage.Window, by string, limit int) (Page[AppUsage], error) {
+	query := windowQuery(w, by)
+	query.Set("limit", strconv.Itoa(limit))
+	return call[Page[AppUsage]](ctx, c, http.MethodGet, "/top?"+query.Encode(), nil)
+}
