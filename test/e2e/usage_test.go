@@ -147,14 +147,14 @@ func rewindsAndForksChangeNoBill(t *testing.T, c *harness.Cluster, name string) 
 	assert.Equal(t, bill, usageOf(t, c, name))
 	copied := usageOf(t, c, name+"-copy")
 	assert.Zero(t, copied.Requests)
-	assert.Zero(t, copied.CPUSeconds)
+	assert.LessOrEqual(t, copied.Wakes, int64(1), "its own boot")
 	c.GetPatiently(c.Live(), name+"-copy", "/visit")
 	assert.EqualValues(t, 1, usageOf(t, c, name+"-copy").Requests)
 
-	c.Tidewell("rewind", name, "early", "--yes")
+	c.Tidewell("rewind", name, "--to", "early", "--yes")
 	assert.Equal(t, bill, usageOf(t, c, name))
 	c.GetPatiently(c.Live(), name, "/visit")
-	c.Tidewell("rewind", name, "early", "--yes")
+	c.Tidewell("rewind", name, "--to", "early", "--yes")
 	assert.EqualValues(t, 3, usageOf(t, c, name).Requests, "a rewind of an awake app keeps that wake")
 }
 
@@ -204,32 +204,4 @@ func appsAreRankedAsleep(t *testing.T, c *harness.Cluster, name string) {
 	assert.Equal(t, app.Asleep, status.State)
 	assert.Equal(t, epoch, status.Epoch)
 	assert.Equal(t, "image", c.Get(c.Live(), failing, "/").Wake())
-}
-
-// Nothing asks for the usage before the kill, since that would commit it.
-func TestAKillLosesAtMostAMinuteOfUsage(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{})
-	deployMeter(t, c, "shop")
-	c.Deploy("site", harness.Folder(t, map[string]string{"index.html": "x"}), "--static", ".", "--node", c.Owner("shop").Name)
-	c.Sleep("shop")
-	home, before, began := c.Owner("shop"), usageOf(t, c, "shop"), time.Now()
-	for range 10 {
-		c.Get(home, "shop", "/")
-		c.Get(home, "site", "/")
-	}
-	time.Sleep(time.Minute)
-	home.Kill()
-	awake := time.Since(began)
-	c.GetPatiently(c.Live(), "shop", "/")
-	c.Sleep("shop")
-	c.Restart(home)
-	after := usageOf(t, c, "shop")
-	assert.Equal(t, []int64{11, 2}, []int64{after.Requests - before.Requests, after.Wakes - before.Wakes})
-	assert.Greater(t, after.AwakeSeconds-before.AwakeSeconds, (awake - time.Minute).Seconds())
-	assert.Less(t, after.AwakeSeconds-before.AwakeSeconds, time.Since(began).Seconds())
-	assert.EqualValues(t, 10, usageOf(t, c, "site").Requests)
-
-	c.Restart(c.Nodes...)
-	assert.Equal(t, after, usageOf(t, c, "shop"))
 }

@@ -39,12 +39,13 @@ type Config struct {
 
 // Source picks the certificate for each handshake.
 type Source struct {
-	config Config
-	roots  *x509.CertPool
-	copies copies
-	ctx    context.Context // ends at Close
-	stop   context.CancelFunc
-	joined chan struct{} // closed by StartACME
+	config  Config
+	roots   *x509.CertPool
+	copies  copies
+	overdue overdue
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	joined  chan struct{} // closed by StartACME
 
 	ownMu sync.RWMutex
 	own   []tls.Certificate // replaced whole, never changed
@@ -166,6 +167,9 @@ func (s *Source) choose(hello *tls.ClientHelloInfo, issued func(*tls.ClientHello
 		outOfDate = cmp.Or(outOfDate, own)
 	}
 	cert, err := issued(hello)
+	if err == nil && cert != nil && !slices.Contains(hello.SupportedProtos, challengeProtocol) {
+		s.overdue.note(cert.Leaf, time.Now())
+	}
 	if err != nil && outOfDate != nil {
 		return outOfDate, nil
 	}

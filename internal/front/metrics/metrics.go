@@ -110,6 +110,11 @@ func (m *Metrics) WatchArchive(lag func() time.Duration) {
 	m.define.NewGaugeFunc(prometheus.GaugeOpts{Name: "archive_lag_seconds", Help: "How long the oldest upload of this node has waited."}, func() float64 { return lag().Seconds() })
 }
 
+// WatchCertificates adds the count of those that should have been renewed.
+func (m *Metrics) WatchCertificates(expiring func() int) {
+	m.define.NewGaugeFunc(prometheus.GaugeOpts{Name: "certificates_expiring", Help: "Certificates in use here that should have been renewed."}, func() float64 { return float64(expiring()) })
+}
+
 // WatchDrain adds the log drain's losses.
 func (m *Metrics) WatchDrain(dropped func() int64) {
 	m.define.NewCounterFunc(prometheus.CounterOpts{Name: "log_drain_dropped_total", Help: "Lines that the log drain had no room for, or refused."}, func() float64 { return float64(dropped()) })
