@@ -152,7 +152,10 @@ func rewindsAndForksChangeNoBill(t *testing.T, c *harness.Cluster, name string) 
 	assert.EqualValues(t, 1, usageOf(t, c, name+"-copy").Requests)
 
 	c.Tidewell("rewind", name, "--to", "early", "--yes")
-	assert.Equal(t, bill, usageOf(t, c, name))
+	rewound := usageOf(t, c, name) // with the boot that follows
+	assert.Equal(t, []int64{bill.Requests, bill.BytesOut}, []int64{rewound.Requests, rewound.BytesOut})
+	assert.GreaterOrEqual(t, rewound.CPUSeconds, bill.CPUSeconds)
+	assert.GreaterOrEqual(t, rewound.AwakeSeconds, bill.AwakeSeconds)
 	c.GetPatiently(c.Live(), name, "/visit")
 	c.Tidewell("rewind", name, "--to", "early", "--yes")
 	assert.EqualValues(t, 3, usageOf(t, c, name).Requests, "a rewind of an awake app keeps that wake")

@@ -21,7 +21,7 @@ func TestAlertsNameOnlySeriesThatExist(t *testing.T) {
 	t.Parallel()
 	drain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	t.Cleanup(drain.Close)
-	c, _ := startArchiving(t, harness.Options{Nodes: 1, NodeFlags: []string{"--log-drain", drain.URL}})
+	c, _ := startArchiving(t, harness.Options{Nodes: 1, Env: []string{"TIDEWELL_LOG_DRAIN=" + drain.URL}})
 	req, err := http.NewRequestWithContext(c.Context(), http.MethodGet, "http://"+c.Live().API+"/metrics", nil)
 	require.NoError(t, err)
 	req.Header.Set("Authorization", "Bearer "+c.Token)
