@@ -23,6 +23,8 @@ type Config struct {
 	Zone      string `help:"Failure domain above the machine."`
 	Domain    string `default:"localhost" help:"Apps are served at NAME.DOMAIN."`
 
+	ProofDNS netip.AddrPort `name:"proof-dns" placeholder:"IP:PORT" help:"Name server to ask whether an account controls a domain. Default: the system's."`
+
 	KeyFile   string `type:"path" help:"File with the cluster key. Default: DIR/key, which a node that founds a cluster makes."`
 	TokenFile string `type:"path" help:"File with the API token. Default: one derived from the key, written to DIR/token."`
 

@@ -69,6 +69,9 @@ func (d *Directory) Lookup(ctx context.Context, name string) (App, error) {
 // Claim gives a its name if that is free. It returns the app that has the name,
 // which is a only for the one winner.
 func (d *Directory) Claim(ctx context.Context, a App) (App, error) {
+	if a.ID.Account() != "" { // an earlier release goes by the tenure alone, so it must be one that no token has
+		a.Tenure = EndedTenure(string(a.ID), 0)
+	}
 	for {
 		err := d.putApp(ctx, a, Absent)
 		if !errors.Is(err, ErrConflict) {

@@ -24,10 +24,10 @@ func EndedTenure(cluster string, tenure uint64) uint64 {
 	return endedElsewhere | xxh3.HashStringSeed(cluster, tenure)>>2
 }
 
-// Tenure returns the tenure of the app that has a name, or NextTenure if none does.
+// Tenure returns the tenure of the app that has a name, or NextTenure if none does or it is an account's.
 func (d *Directory) Tenure(ctx context.Context, name string) (uint64, error) {
 	a, err := d.Lookup(ctx, name)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) || a.ID.Account() != "" {
 		return d.NextTenure(ctx, name)
 	}
 	return a.Tenure, err

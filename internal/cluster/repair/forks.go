@@ -12,7 +12,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
@@ -207,7 +206,8 @@ func (r *Repairer) serveDropFork(ctx context.Context, _ peer.ID, f group.Fork) (
 
 // serveOpenFork names the stack once it exists. If that fails it is among the nameless, which `recover` names.
 func (r *Repairer) serveOpenFork(ctx context.Context, _ peer.ID, req openForkRequest) (none struct{}, err error) {
-	entry := directory.App{ID: app.NewID(req.Name)}
+	original, _ := directory.StackOf(req.Fork.Group)
+	entry := directory.App{ID: original.Account().NewApp(req.Name)}
 	id := directory.GroupID(entry.ID)
 	if entry.Tenure, err = r.Directory.NextTenure(ctx, req.Name); err != nil {
 		return none, err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
@@ -42,6 +44,24 @@ type caller struct {
 	limited bool
 	token   string
 	grant   token.Grant
+	// owner is whose apps the call may act on. Only the cluster's own token may leave that open, with nil.
+	owner *app.AccountID
+}
+
+// account is where a deploy makes a new app.
+func (c caller) account() app.AccountID {
+	if c.owner == nil {
+		return ""
+	}
+	return *c.owner
+}
+
+func (c caller) isReader() bool { return c.limited && c.grant.Role == token.Reader }
+
+// withTeam stands for all of an account's tokens, which share their turns.
+func (c caller) withTeam() caller {
+	c.token = cmp.Or(string(c.grant.Account), c.token)
+	return c
 }
 
 type callerKey struct{}
@@ -52,7 +72,7 @@ func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(c
 func (a *API) authorized(needs token.Action, handler Handler) Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		c, err := a.authorize(r, needs)
-		if errors.Is(err, errBadToken) {
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusUnauthorized {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
 		if err != nil {
@@ -95,16 +115,25 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	if !needs.IsKnown() {
 		return caller{}, failure(http.StatusForbidden, "%s declares no action, so no token allows it", r.Pattern)
 	}
+	var owner *app.AccountID
+	if named := r.Header.Get(client.OwnerHeader); named == client.NoAccount {
+		owner = new(app.AccountID)
+	} else if named != "" {
+		owner = new(app.AccountID(named))
+	}
 	given, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(a.Token)) // equal lengths hide the token's
 	if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
-		return caller{}, nil
+		return caller{owner: owner}, nil
 	}
 	switch grant, err := a.grantOf(r.Context(), given); {
 	case err != nil:
 		return caller{}, err
 	case grant.Allows(needs, r.PathValue("name")):
-		return caller{limited: true, token: given, grant: grant}, nil
+		if named := r.PathValue("account"); named != "" && named != grant.Account.Name() || owner != nil && *owner != grant.Account {
+			return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; it is not of that account", grant.Name)
+		}
+		return caller{limited: true, token: given, grant: grant, owner: &grant.Account}, nil
 	case needs == token.Operate:
 		return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; only the cluster's own token does", grant.Name)
 	default:
@@ -113,6 +142,11 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 }
 
 func beyondGrant(grant token.Grant) error {
+	if len(grant.Patterns) > 0 {
+		return failure(http.StatusForbidden, "the token %s does not allow this; it has the role %s, for the apps %v alone", grant.Name, grant.Role, grant.Patterns)
+	} else if grant.Account != "" {
+		return failure(http.StatusForbidden, "the token %s does not allow this; it has the role %s", grant.Name, grant.Role)
+	}
 	return failure(http.StatusForbidden, "the token %s does not allow this; it is limited to the apps %v", grant.Name, grant.Apps)
 }
 
@@ -120,6 +154,8 @@ func (a *API) grantOf(ctx context.Context, given string) (token.Grant, error) {
 	grant, err := a.tokens().Lookup(ctx, given)
 	if errors.Is(err, token.ErrUnknown) {
 		return grant, errBadToken
+	} else if errors.Is(err, token.ErrExpired) {
+		return grant, failure(http.StatusUnauthorized, "%v: ask for a new one", err)
 	}
 	return grant, err
 }
@@ -142,9 +178,27 @@ func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// mayUse refuses a token that was made for another owner of the app's name.
+// checkOwner tells the operator whose an app is, if it is not whose the call takes it for.
+func checkOwner(id app.ID, owner app.AccountID) error {
+	switch actual := id.Account(); {
+	case actual == owner:
+		return nil
+	case actual == "":
+		return failure(http.StatusConflict, "there is an app called %s, which belongs to no account; it was left as it is", id.Name())
+	default:
+		return failure(http.StatusConflict, "there is an app called %s, which belongs to the account %s; it was left as it is, and a deploy to it needs --account %[2]s", id.Name(), actual.Name())
+	}
+}
+
+// mayUse refuses an app of another account, and a token that was made for another owner of the app's name.
 func (c caller) mayUse(entry directory.App) error {
-	if name := entry.ID.Name(); c.limited && c.grant.Tenures[name] != entry.Tenure {
+	switch name := entry.ID.Name(); {
+	case !c.limited && c.owner == nil:
+	case !c.limited:
+		return checkOwner(entry.ID, *c.owner)
+	case entry.ID.Account() != c.grant.Account:
+		return failure(http.StatusForbidden, "the token %s does not allow this; the app %s has another owner", c.grant.Name, name)
+	case c.grant.Account == "" && c.grant.Tenures[name] != entry.Tenure:
 		return failure(http.StatusForbidden, "the token %s does not allow this; it was made for another app called %s, so a new token is needed", c.grant.Name, name)
 	}
 	return nil

@@ -56,6 +56,7 @@ func (a *API) createForDeploy(call *stackCall) error {
 	if err != nil || change.Code == nil {
 		return err
 	}
+	call.account = callerOf(call.Request).account()
 	call.unproven = !a.hasUploaded(callerOf(call.Request), change.Code.Bundle)
 	return a.createInTurn(call, func(ctx context.Context) ([]peer.ID, error) {
 		if change.Home != "" {

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/format"
+	"tidewell/internal/front/account"
 	"tidewell/internal/front/route"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
@@ -47,6 +48,12 @@ func explain(err error) *client.Error {
 	switch {
 	case is(route.ErrNoApp):
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
+	case is(account.ErrUnknown):
+		return failure(http.StatusNotFound, "%v; `tidewell accounts list` shows them", err)
+	case is(account.ErrCeiling, account.ErrUnproven):
+		return failure(http.StatusForbidden, "%v", err)
+	case is(account.ErrExists):
+		return failure(http.StatusConflict, "%v", err)
 	case is(ledger.ErrNoPoint):
 		return failure(http.StatusNotFound, "%v; `tidewell history` lists them", err)
 	case is(verb.ErrNameTaken, verb.ErrDeployed, verb.ErrHalfFilled, epoch.ErrNoHistory, epoch.ErrChangedMeanwhile, life.ErrGuests, format.ErrTooLow):

@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/build"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/account"
 	"tidewell/internal/front/domain"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
@@ -45,6 +46,8 @@ type Options struct {
 	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
 	Archiver    *archive.Archiver
 	OpenArchive func(location string) (*bucket.Bucket, error)
+	// DNS has the records by which accounts show that they control a domain.
+	DNS account.Resolver
 	// Token may do everything.
 	Token  string
 	Logger *slog.Logger
@@ -60,7 +63,7 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches
-	lastOrigins                      atomic.Pointer[readOrigins]
+	lastRoster                       atomic.Pointer[keptRoster]
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 }
@@ -91,8 +94,16 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/tokens", token.Operate, a.listTokens)
 	a.Handle("POST /v1/tokens", token.Operate, a.createToken)
 	a.Handle("DELETE /v1/tokens/{token}", token.Operate, a.revokeToken)
+	a.Handle("GET /v1/accounts", token.Operate, a.listAccounts)
+	a.Handle("POST /v1/accounts", token.Operate, a.createAccount)
+	a.Handle("GET /v1/accounts/{account}", token.Browse, a.showAccount)
+	a.Handle("PATCH /v1/accounts/{account}", token.Operate, a.changeAccount)
+	a.Handle("GET /v1/accounts/{account}/apps", token.Browse, a.listApps)
+	a.Handle("GET /v1/accounts/{account}/tokens", token.Administer, a.listAccountTokens)
+	a.Handle("POST /v1/accounts/{account}/tokens", token.Administer, a.createAccountToken)
+	a.Handle("DELETE /v1/accounts/{account}/tokens/{token}", token.Administer, a.revokeAccountToken)
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
-	a.Handle("GET /v1/apps", token.Operate, a.listApps)
+	a.Handle("GET /v1/apps", token.Browse, a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
 	a.Handle("POST /v1/apps/{name}/builds", token.Change, a.build)
 	a.Handle("POST /v1/apps/{name}/abandon", token.Destroy, a.abandon)
@@ -152,7 +163,8 @@ func (a *API) server(handler http.Handler) *http.Server {
 	}
 }
 
-// Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name.
+// Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name,
+// and the handler must find that app by namedApp. Likewise for {account} and namedAccount.
 func (a *API) Handle(pattern string, needs token.Action, handler Handler) {
 	handler = a.outlastingStop(pattern, handler)
 	a.public.Handle(pattern, a.answering(a.authorized(needs, func(w http.ResponseWriter, r *http.Request) error {

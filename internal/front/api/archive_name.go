@@ -2,12 +2,10 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
 	"tidewell/internal/stack/archive"
-	"tidewell/internal/store/bucket"
 	"tidewell/internal/user/client"
 )
 
@@ -45,7 +43,7 @@ func (a *API) checkGone(ctx context.Context, asked client.Unarchive) error {
 		return err
 	}
 	switch roster, err := lineage.Roster(ctx); {
-	case errors.Is(err, bucket.ErrMissing), errors.Is(err, bucket.ErrDamaged): // it must keep no app out
+	case isRosterLost(err): // it must keep no app out
 		return nil
 	case err != nil || !roster.Apps[asked.ID] && !roster.Lost[asked.ID]:
 		return err

@@ -51,12 +51,12 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var current app.Release
-	held := a.uploadedBy(by).Digests()
+	held := a.uploadedBy(by.withTeam()).Digests()
 	for _, current = range releases {
 		held = append(held, current.Bundle)
 	}
 	name := r.PathValue("name")
-	if by.limited && current.Version == 0 {
+	if by.limited && by.account() == "" && current.Version == 0 {
 		if current.Ceiling, err = a.Cluster.Directory.Ceiling(r.Context(), name, entry.Tenure); err != nil {
 			return err
 		}
@@ -64,13 +64,18 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 	job := build.Job{App: name, Owner: cacheOwner(name, entry, by), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
 	if job.Release, err = asked.Change.Apply(current); err != nil {
 		return badRequest(err)
-	} else if err := applyCeiling(&job.Release, current, asked.Change, by.limited); err != nil {
+	} else if by.account() != "" {
+		err = a.underAccountCeilings(r.Context(), by.account(), &job.Release, asked.Change)
+	} else {
+		err = applyCeiling(&job.Release, current, asked.Change, by.limited)
+	}
+	if err != nil {
 		return err
 	}
 	return streamed(w, func(events *client.EventWriter) (end client.End, err error) {
 		ctx := r.Context()
 		if by.limited {
-			done, err := a.builds.await(ctx, by, buildsPerToken)
+			done, err := a.builds.await(ctx, by.withTeam(), buildsPerToken)
 			if err != nil {
 				return end, err
 			}
@@ -78,7 +83,7 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 		}
 		job.Output, job.After = events.Stderr(), a.lenderAmong(ctx, current, entry.Replicas)
 		if end.Bundle, err = a.runBuild(ctx, job); err == nil && by.limited {
-			a.uploadedBy(by).Add(end.Bundle)
+			a.noteUpload(by, end.Bundle)
 		}
 		return end, err
 	})
@@ -86,13 +91,17 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 
 // cacheOwner tells tokens apart too, since a name that was never deployed passes on within one tenure.
 func cacheOwner(name string, entry directory.App, by caller) string {
-	return fmt.Sprintf("%s.%d.%x", name, entry.Tenure, sha256.Sum256([]byte(name+" "+by.token)))
+	return fmt.Sprintf("%s.%s.%x", name, cmp.Or(string(by.account()), strconv.FormatUint(entry.Tenure, 10)), sha256.Sum256([]byte(name+" "+by.token)))
 }
 
 // IsCacheOwnerGone reports whether the directory confirms that the app of a build's cache has lost its name.
 func IsCacheOwnerGone(ctx context.Context, d *directory.Directory, owner string) bool {
 	name, rest, _ := strings.Cut(owner, ".")
 	then, _, _ := strings.Cut(rest, ".")
+	if strings.Contains(then, "-") { // an account's ID
+		entry, err := d.Lookup(ctx, name)
+		return errors.Is(err, directory.ErrNotFound) || err == nil && string(entry.ID.Account()) != then
+	}
 	now, err := d.Tenure(ctx, name)
 	return err == nil && strconv.FormatUint(now, 10) != then
 }
@@ -110,12 +119,16 @@ func (a *API) appToBuild(r *http.Request) (entry directory.App, releases []app.R
 	name, by := r.PathValue("name"), callerOf(r)
 	named, err := a.namedApp(r)
 	if errors.Is(err, route.ErrNoApp) {
-		if entry.Tenure = by.grant.Tenures[name]; by.limited {
+		if by.account() != "" {
+			return entry, nil, a.accounts().CheckRoom(r.Context(), by.account())
+		} else if entry.Tenure = by.grant.Tenures[name]; by.limited {
 			return entry, nil, nil
 		}
 		entry.Tenure, err = a.Cluster.Directory.NextTenure(r.Context(), name)
 		return entry, nil, err
 	} else if err != nil {
+		return entry, nil, err
+	} else if err := checkOwner(named.ID, by.account()); err != nil {
 		return entry, nil, err
 	}
 	ask, answer := r.Clone(r.Context()), heldAnswer{header: http.Header{}}

@@ -10,6 +10,35 @@ import (
 	"tidewell/internal/user/client"
 )
 
+// boundRelease puts a deploy's release under its account's ceilings, or else under the app's own.
+func (a *API) boundRelease(call stackCall, next *app.Release, current app.Release, change client.Change) (err error) {
+	if call.id.Account() != "" {
+		return a.settleInAccount(call.Context(), call.id, next, change, current.Version == 0)
+	} else if current.Version == 0 {
+		if current.Ceiling, err = a.keptCeiling(call); err != nil {
+			return err
+		}
+	}
+	if err := applyCeiling(next, current, change, call.limited); err != nil {
+		return err
+	}
+	return a.keepCeilingOfFork(call, *next, change)
+}
+
+// boundFork is boundRelease for a fork's first. Current is its parent's.
+func (a *API) boundFork(call stackCall, first *app.Release, current app.Release) error {
+	if call.id.Account() != "" {
+		return a.settleInAccount(call.Context(), call.id, first, client.Change{}, true)
+	} else if err := applyCeiling(first, current, client.Change{}, call.limited); err != nil {
+		return err
+	}
+	kept, err := a.keptCeiling(call)
+	if lowerTo(first, kept); call.limited { // the operator has raised only the parent's
+		first.Ceiling = belowDefaults(first.Ceiling)
+	}
+	return err
+}
+
 // applyCeiling notes the limits that the operator gives, and keeps a limited token from raising
 // one above that or, where none was given, above its default.
 func applyCeiling(next *app.Release, current app.Release, change client.Change, limited bool) error {
@@ -51,7 +80,7 @@ func (l limit[T]) apply(given, limited bool) error {
 func (a *API) keepCeiling(ctx context.Context, id app.ID) error {
 	state, err := a.Stacks.Peek(id)
 	release, deployed := state.Release()
-	if err != nil || !deployed || state.Origin.Depth > 0 {
+	if err != nil || !deployed || state.Origin.Depth > 0 || id.Account() != "" {
 		return err
 	}
 	return a.editKeptCeiling(ctx, id, func(app.Limits) app.Limits { return release.Ceiling })

@@ -58,7 +58,12 @@ func (a *API) createIfNew(call *stackCall, pick pickNodes) (err error) {
 		if err := a.CheckNewHost(a.Router.Host(name)); err != nil {
 			return failure(http.StatusBadRequest, "%v", err)
 		}
-		entry = directory.App{ID: app.NewID(name)}
+		if call.account != "" && !call.restores {
+			if err := a.accounts().CheckRoom(ctx, call.account); err != nil {
+				return err
+			}
+		}
+		entry = directory.App{ID: call.account.NewApp(name)}
 		entry.Replicas, err = pick(ctx)
 		if entry.Tenure = by.grant.Tenures[name]; err == nil && !by.limited {
 			entry.Tenure, err = a.Cluster.Directory.NextTenure(ctx, name)
@@ -209,15 +214,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if change.Code != nil || change.Rollback != 0 {
 		next.OrderedUnixMS = cmp.Or(change.Began, time.Now()).UnixMilli()
 	}
-	if current.Version == 0 {
-		if current.Ceiling, err = a.keptCeiling(call); err != nil {
-			return next, err
-		}
-	}
-	if err := applyCeiling(&next, current, change, call.limited); err != nil {
-		return next, err
-	}
-	if err := a.keepCeilingOfFork(call, next, change); err != nil {
+	if err := a.boundRelease(call, &next, current, change); err != nil {
 		return next, err
 	}
 	if change.NoStart && change.Code != nil && len(next.Migrate) > 0 {

@@ -161,5 +161,6 @@ func (a *API) freeNames(ctx context.Context, id app.ID) error {
 	if err := a.Cluster.Directory.Release(ctx, id); err != nil {
 		return fmt.Errorf("free the name: %w", err)
 	}
+	a.strike(ctx, id)
 	return nil
 }

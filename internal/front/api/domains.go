@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/front/account"
 	"tidewell/internal/front/route"
 	"tidewell/internal/wait"
 )
@@ -95,6 +96,9 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 	if callerOf(r).limited && a.Router.IsReserved(host, id.Name()) {
 		return failure(http.StatusForbidden, "%s is one of the platform's names, which only the cluster's own token can give out: choose a name beneath %s, or a domain of your own", host, a.Router.Host(id.Name()))
 	}
+	if err := a.checkControl(r, id, host); err != nil {
+		return err
+	}
 	ctx, cancel := outlastingClient(r.Context())
 	defer cancel()
 	if err := a.listDomain(ctx, id, host); err != nil {
@@ -127,17 +131,35 @@ func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if named.ID == holder && holder != id {
-			return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s: remove it there first", host, holder.Name()), a.releaseDomain(ctx, id, host, a.Domains.Remove))
+			return errors.Join(failure(http.StatusConflict, "%s belongs to %s: remove it there first", host, shownAs(r, holder)), a.releaseDomain(ctx, id, host, a.Domains.Remove))
 		}
 		if named.ID != holder {
 			if whole, err := a.Cluster.Repair.IsWhole(ctx, holder); err != nil {
 				return err
 			} else if whole { // it would go on listing the domain
-				return errors.Join(failure(http.StatusConflict, "%s belongs to the app %s, which has lost its name: see `tidewell recover --list`", host, holder.Name()), a.releaseDomain(ctx, id, host, a.Domains.Remove))
+				return errors.Join(failure(http.StatusConflict, "%s belongs to %s, which has lost its name: see `tidewell recover --list`", host, shownAs(r, holder)), a.releaseDomain(ctx, id, host, a.Domains.Remove))
 			}
 		}
 		version = entry.Version
 	}
+}
+
+// checkControl asks an account for proof of a domain that its app lacks so far, and that is not beneath the app's own name.
+func (a *API) checkControl(r *http.Request, id app.ID, host string) error {
+	if !callerOf(r).limited || id.Account() == "" || strings.HasSuffix(host, "."+a.Router.Host(id.Name())) {
+		return nil
+	} else if held, err := a.holdsDomain(r.Context(), id, host); held || err != nil {
+		return err
+	}
+	return account.CheckProof(r.Context(), a.DNS, id.Account(), host)
+}
+
+// shownAs does not name another owner's app.
+func shownAs(r *http.Request, holder app.ID) string {
+	if by := callerOf(r); by.limited && by.grant.Account != holder.Account() {
+		return "another owner's app"
+	}
+	return "the app " + holder.Name()
 }
 
 // reinstateDomain keeps an earlier removal from leaving the domain out of a restore.

@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/token"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
@@ -45,7 +46,7 @@ func (a *API) createFork(call *stackCall) error {
 		return failure(http.StatusBadRequest, `name a point, as in {"from": "shop", "at": "42"}`)
 	}
 	ctx, by := call.Context(), callerOf(call.Request)
-	if by.limited && !slices.Contains(by.grant.Apps, order.From) {
+	if by.limited && !by.grant.Allows(token.Inspect, order.From) {
 		return beyondGrant(by.grant)
 	}
 	parent, err := a.Router.Refresh(ctx, order.From)
@@ -55,7 +56,7 @@ func (a *API) createFork(call *stackCall) error {
 	if err != nil {
 		return err
 	}
-	order.Parent = parent.ID
+	order.Parent, call.account = parent.ID, parent.ID.Account()
 	if call.body, err = json.Marshal(order); err != nil {
 		return err
 	}
@@ -73,6 +74,10 @@ func (a *API) fork(w http.ResponseWriter, call stackCall) error {
 	var order forkOrder
 	if err := json.Unmarshal(call.body, &order); err != nil {
 		return err
+	}
+	if order.Parent.Account() != call.id.Account() { // only a node of an earlier release asks for that
+		a.undoCreate(call.Context(), call.id)
+		return failure(http.StatusConflict, "%s belongs to an account: fork it through an upgraded node", order.From)
 	}
 	origin, first, err := a.beginFork(call, order)
 	if _, moved := errors.AsType[*stack.Elsewhere](err); moved {
@@ -122,15 +127,8 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	current, _ := parent.Release()
 	first, _ = parent.FindRelease(point.Version)
 	first.Note = fmt.Sprintf("fork of %s at point %d, with v%d", order.From, point.ID, first.Version)
-	if err := applyCeiling(&first, current, client.Change{}, call.limited); err != nil {
+	if err := a.boundFork(call, &first, current); err != nil {
 		return origin, first, err
-	}
-	kept, err := a.keptCeiling(call)
-	if err != nil {
-		return origin, first, err
-	}
-	if lowerTo(&first, kept); call.limited { // the operator has raised only the parent's
-		first.Ceiling = belowDefaults(first.Ceiling)
 	}
 	defer a.Bundles.Hold(first.Bundle)()
 	replicas := a.Stacks.Replicas(call.id)

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -79,7 +80,8 @@ func (a *API) openFork(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if _, isStack := directory.StackOf(f.Group); !isStack || f.Kind != group.SetAside {
+	original, isStack := directory.StackOf(f.Group)
+	if !isStack || f.Kind != group.SetAside {
 		return failure(http.StatusConflict, "only a whole copy of an app can be opened; this one is groups/%s in the folder of %s",
 			f.Name(), a.Cluster.Members.Name(f.Node))
 	}
@@ -92,5 +94,8 @@ func (a *API) openFork(w http.ResponseWriter, r *http.Request) error {
 	} else if !errors.Is(err, directory.ErrNotFound) {
 		return err
 	}
-	return Answer(w, struct{}{}, a.Cluster.Repair.OpenFork(r.Context(), f, name))
+	if err := a.Cluster.Repair.OpenFork(r.Context(), f, name); err != nil || original.Account() == "" {
+		return Answer(w, struct{}{}, err)
+	}
+	return Answer(w, struct{}{}, a.mendAccounts(r.Context(), io.Discard))
 }

@@ -24,8 +24,8 @@ import (
 const (
 	forwardService = "api"
 	stackHeader    = "Tidewell-Stack"
-	// limitedHeader and unprovenHeader carry those fields of a stackCall.
-	limitedHeader, unprovenHeader = "Tidewell-Limited", "Tidewell-Unproven"
+	// These carry the fields of a stackCall that they are named after.
+	limitedHeader, unprovenHeader, readerHeader = "Tidewell-Limited", "Tidewell-Unproven", "Tidewell-Reader"
 	// movedHeader comes with status 421, from a node that has done nothing because
 	// the node that it names is the home. Zero names none, so the search starts again.
 	movedHeader = "Tidewell-Home"
@@ -49,8 +49,13 @@ type stackCall struct {
 	entry peer.ID
 	// limited says that the token is, and unproven that it has not uploaded the bundle that it deploys.
 	limited, unproven bool
-	// creates says that the call makes the app if there is none, and created that it has.
+	// reader says that the answer must show no secret.
+	reader bool
+	// creates says that the call makes the app if there is none, and created that it has. Either way it must be account's.
 	creates, created bool
+	account          app.AccountID
+	// restores says that the app comes from the archive, and so no ceiling keeps it out.
+	restores bool
 	// deleted says that an earlier destroy has left only the name.
 	deleted bool
 	// named is the name's entry, on the node that was called. Home, if set along with it, is where to take the call first.
@@ -77,15 +82,20 @@ func (a *API) handleAtHome(pattern string, needs token.Action, prepare func(*sta
 	}
 	a.Handle(pattern, needs, func(w http.ResponseWriter, r *http.Request) error {
 		call, err := readCall(w, r, a.peers.Self())
-		call.limited = callerOf(r).limited
+		call.limited, call.reader = callerOf(r).limited, callerOf(r).isReader()
 		if err == nil && prepare != nil {
 			err = prepare(&call)
 		}
 		if err == nil && call.named == nil {
 			call.named, err = a.namedApp(r)
 		}
+		if err == nil && call.creates {
+			err = checkOwner(call.named.ID, call.account)
+		}
 		if err == nil {
-			call.id = call.named.ID
+			if call.id = call.named.ID; call.id.Account() != "" && (call.limited || call.creates) { // an earlier release knows no role and no ceiling
+				call.homeLevel = max(call.homeLevel, format.Seven)
+			}
 			err = a.takeHome(w, call, handler)
 		}
 		if err != nil && call.created && r.Context().Err() != nil {
@@ -105,6 +115,7 @@ func (a *API) handleAtHome(pattern string, needs token.Action, prepare func(*sta
 		}
 		call.id = app.ID(r.Header.Get(stackHeader))
 		call.limited, call.unproven = r.Header.Get(limitedHeader) == "true", r.Header.Get(unprovenHeader) == "true"
+		call.reader = r.Header.Get(readerHeader) == "true"
 		err = handler(w, call)
 		if moved, ok := errors.AsType[*stack.Elsewhere](err); ok {
 			w.Header().Set(movedHeader, moved.Node.String())
@@ -208,6 +219,7 @@ func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error
 		Method: call.Method, URL: call.URL, Host: forwardService,
 		Header: http.Header{
 			stackHeader: {string(call.id)}, limitedHeader: {strconv.FormatBool(call.limited)}, unprovenHeader: {strconv.FormatBool(call.unproven)},
+			readerHeader: {strconv.FormatBool(call.reader)},
 		},
 		Body: upstream.HeldBody{Reader: bytes.NewReader(call.body)}, ContentLength: int64(len(call.body)),
 	}

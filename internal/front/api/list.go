@@ -108,6 +108,23 @@ func gapsFor(r *http.Request) *directory.Gaps {
 	return new(directory.Gaps)
 }
 
+// visibleApps returns up to scan of the caller's apps, and the name after which more may follow. For an account it reads only that account's.
+func (a *API) visibleApps(r *http.Request, paging client.Paging, scan int, gaps *directory.Gaps) (apps []directory.App, next string, err error) {
+	by := callerOf(r)
+	if !by.limited && r.PathValue("account") == "" {
+		if apps, err = a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan, gaps); len(apps) == scan {
+			next = apps[scan-1].ID.Name()
+		}
+		return apps, next, err
+	}
+	owner, err := a.namedAccount(r)
+	ids := slices.DeleteFunc(owner.Apps, func(id app.ID) bool {
+		return id.Name() <= paging.After || !strings.HasPrefix(id.Name(), paging.Prefix) || by.limited && !by.grant.Covers(id.Name())
+	})
+	slices.SortFunc(ids, func(a, b app.ID) int { return strings.Compare(a.Name(), b.Name()) })
+	return a.accounts().Find(r.Context(), ids), "", err // one page holds them all, unless the caller stops it short
+}
+
 func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	paging, err := readPaging(r)
 	if err != nil {
@@ -118,16 +135,13 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 		scan = client.MaxPage
 	}
 	gaps := gapsFor(r)
-	apps, err := a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan, gaps)
+	apps, next, err := a.visibleApps(r, paging, scan, gaps)
 	if err != nil {
 		return err
 	}
-	page := client.Page[client.App]{Items: []client.App{}}
+	page := client.Page[client.App]{Items: []client.App{}, Next: next}
 	if gaps != nil {
 		page.Lacks = gaps.Lacks("apps")
-	}
-	if len(apps) == scan {
-		page.Next = apps[scan-1].ID.Name()
 	}
 	apps = slices.DeleteFunc(apps, func(entry directory.App) bool { return node != "" && !slices.Contains(a.names(entry.Replicas), node) })
 	known := a.summaries(r.Context(), apps)
@@ -137,6 +151,9 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 		item.HomeSilent = item.HomeSilent || s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
 		if !answered {
 			item.State, item.Replicas, item.Error = app.Unknown, a.names(entry.Replicas), "no replica answers"
+		}
+		if callerOf(r).isReader() {
+			withholdFailure(&item)
 		}
 		if state == "" || item.State == state {
 			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {

@@ -62,7 +62,7 @@ func (a *API) logs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	done, err := a.logReads.await(r.Context(), callerOf(r), logReadsPerToken)
+	done, err := a.logReads.await(r.Context(), callerOf(r).withTeam(), logReadsPerToken)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ func (a *API) restoreNames(ctx context.Context, only string, stranded []repair.S
 		if err := a.Cluster.Repair.RestoreName(ctx, id); err != nil {
 			fmt.Fprintf(out, "%s: %v\n", id.Name(), err)
 			failed++
+		} else if id.Account() != "" {
+			fmt.Fprintf(out, "%s: has its name again, in the account %s\n", id.Name(), id.Account().Name())
 		} else {
 			fmt.Fprintf(out, "%s: has its name again; make its limited tokens anew\n", id.Name())
 		}

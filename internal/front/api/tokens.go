@@ -4,10 +4,15 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/front/token"
 	"tidewell/internal/user/client"
 )
+
+// tokensPerAccount bounds what an admin can store, and the calls that an account has open.
+const tokensPerAccount = 100
 
 func (a *API) tokens() token.Store { return token.Store{Directory: a.Cluster.Directory} }
 
@@ -15,10 +20,53 @@ func (a *API) createToken(w http.ResponseWriter, r *http.Request) error {
 	var grant token.Grant
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10)).Decode(&grant); err != nil {
 		return badRequest(err)
+	} else if grant.Account != "" {
+		return failure(http.StatusBadRequest, "an account's token is made at /v1/accounts/NAME/tokens")
+	} else if err := grant.Check(); err != nil {
+		return badRequest(err)
+	}
+	for _, name := range grant.Apps {
+		if here, err := a.holderOf(r.Context(), name); err != nil {
+			return err
+		} else if owner := here.ID.Account(); owner != "" {
+			return failure(http.StatusConflict, "%s belongs to an account: give --account %s and a --role", name, owner.Name())
+		}
+	}
+	return a.answerWithToken(w, r, grant)
+}
+
+func (a *API) createAccountToken(w http.ResponseWriter, r *http.Request) error {
+	var asked client.NewToken
+	if err := decodeStrictly(r.Body, &asked); err != nil {
+		return err
+	}
+	owner, err := a.namedAccount(r)
+	if err != nil {
+		return err
+	}
+	grant := token.Grant{Name: token.NameIn(owner.ID.Name(), asked.Name), Account: owner.ID, Role: asked.Role, Patterns: asked.Patterns}
+	if asked.Life < 0 {
+		return failure(http.StatusBadRequest, "bad life %v: use a time above zero, such as 30d", asked.Life)
+	} else if asked.Life > 0 {
+		grant.Expires = time.Now().Add(asked.Life).Add(time.Second).Truncate(time.Second).UTC()
 	}
 	if err := grant.Check(); err != nil {
 		return badRequest(err)
 	}
+	if own := callerOf(r).grant.Expires; grant.Expires.IsZero() {
+		grant.Expires = own
+	} else if !own.IsZero() && grant.Expires.After(own) {
+		return failure(http.StatusForbidden, "the token would outlast the one that makes it, which expires at %s", own.UTC().Format(time.RFC3339))
+	}
+	if others, err := a.tokens().ListOf(r.Context(), owner.ID, nil); err != nil {
+		return err
+	} else if len(others) >= tokensPerAccount {
+		return failure(http.StatusForbidden, "an account can have %d tokens: revoke one first", tokensPerAccount)
+	}
+	return a.answerWithToken(w, r, grant)
+}
+
+func (a *API) answerWithToken(w http.ResponseWriter, r *http.Request, grant token.Grant) error {
 	secret, err := a.tokens().Create(r.Context(), grant)
 	if errors.Is(err, token.ErrExists) {
 		return failure(http.StatusConflict, "%v", err)
@@ -35,8 +83,30 @@ func (a *API) listTokens(w http.ResponseWriter, r *http.Request) error {
 	return Answer(w, client.Page[token.Grant]{Items: grants, Lacks: gaps.Lacks("tokens")}, err)
 }
 
+func (a *API) listAccountTokens(w http.ResponseWriter, r *http.Request) error {
+	owner, err := a.namedAccount(r)
+	if err != nil {
+		return err
+	}
+	var gaps directory.Gaps
+	grants, err := a.tokens().ListOf(r.Context(), owner.ID, &gaps)
+	return Answer(w, client.Page[token.Grant]{Items: grants, Lacks: gaps.Lacks("tokens")}, err)
+}
+
 func (a *API) revokeToken(w http.ResponseWriter, r *http.Request) error {
-	err := a.tokens().Revoke(r.Context(), r.PathValue("token"))
+	return a.revoke(w, r, r.PathValue("token"))
+}
+
+func (a *API) revokeAccountToken(w http.ResponseWriter, r *http.Request) error {
+	owner, err := a.namedAccount(r)
+	if err != nil {
+		return err
+	}
+	return a.revoke(w, r, token.NameIn(owner.ID.Name(), r.PathValue("token")))
+}
+
+func (a *API) revoke(w http.ResponseWriter, r *http.Request, name string) error {
+	err := a.tokens().Revoke(r.Context(), name)
 	if errors.Is(err, token.ErrUnknown) {
 		return failure(http.StatusNotFound, "%v: see `tidewell tokens list`", err)
 	}

@@ -20,6 +20,13 @@ const uploadsPerToken = 2
 
 func (a *API) uploadedBy(c caller) bundle.Receipts { return a.Bundles.ReceiptsOf("token " + c.token) }
 
+// noteUpload counts a bundle against the room of the whole account, so that more tokens get no more.
+func (a *API) noteUpload(by caller, digest string) {
+	if a.uploadedBy(by).Add(digest); by.grant.Account != "" {
+		a.uploadedBy(by.withTeam()).Add(digest)
+	}
+}
+
 func (a *API) triedBy(id app.ID) bundle.Receipts { return a.Bundles.ReceiptsOf("app " + string(id)) }
 
 // hasUploaded reports whether the caller has shown that it has a bundle's files. A digest is no secret.
@@ -43,7 +50,7 @@ func (a *API) upload(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if by.limited {
-		a.uploadedBy(by).Add(digest)
+		a.noteUpload(by, digest)
 	}
 	return Answer(w, struct{}{}, nil)
 }
@@ -55,14 +62,14 @@ func (a *API) hasBundle(digest string) bool {
 
 func (a *API) receive(w http.ResponseWriter, r *http.Request, digest string, by caller) error {
 	if by.limited {
-		done, err := a.uploads.await(r.Context(), by, uploadsPerToken)
+		done, err := a.uploads.await(r.Context(), by.withTeam(), uploadsPerToken)
 		if err != nil {
 			return err
 		}
 		defer done()
 	}
 	body := impatientReader{r.Body, http.NewResponseController(w)}
-	_, err := a.Bundles.Receive(r.Context(), body, digest, a.Bundles.SizeOfAll(a.uploadedBy(by).Digests()))
+	_, err := a.Bundles.Receive(r.Context(), body, digest, a.Bundles.SizeOfAll(a.uploadedBy(by.withTeam()).Digests()))
 	if errors.Is(err, bundle.ErrNoRoom) {
 		return failure(http.StatusInsufficientStorage, "%v; an upload stays on the node that is called, here %s, so call another, deploy fewer files, or ask the operator for room",
 			err, a.Cluster.Members.Self().Name)

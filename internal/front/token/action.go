@@ -1,6 +1,9 @@
 package token
 
-import "slices"
+import (
+	"path"
+	"slices"
+)
 
 // Action is what a call of the API needs its token to allow. Nobody is allowed the zero Action.
 type Action int
@@ -17,6 +20,10 @@ const (
 	Destroy
 	// Upload stores files for a deploy.
 	Upload
+	// Browse shows an account, and lists its apps.
+	Browse
+	// Administer shows or changes an account's tokens.
+	Administer
 	// Monitor reads a node's metrics.
 	Monitor
 	// Operate is for the cluster's own token alone.
@@ -30,13 +37,44 @@ func (a Action) IsKnown() bool { return a >= View && a < endOfActions }
 // IsAboutApp reports whether a call with this action must name an app.
 func (a Action) IsAboutApp() bool { return a >= View && a <= Destroy }
 
+// Role is what an account's token may do with the apps that it covers.
+type Role string
+
+// The roles.
+const (
+	Reader   Role = "read"
+	Deployer Role = "deploy"
+	Admin    Role = "admin"
+)
+
+var actionsOf = map[Role][]Action{
+	Reader:   {Browse, View},
+	Deployer: {Browse, View, Inspect, Console, Change, Upload},
+	Admin:    {Browse, View, Inspect, Console, Change, Upload, Destroy, Administer},
+}
+
 // Allows takes the name of the call's app, if it has one. Whether that app is the token's is another question.
 func (g Grant) Allows(action Action, name string) bool {
 	switch {
+	case g.Account != "" && !slices.Contains(actionsOf[g.Role], action):
+		return false
 	case action.IsAboutApp():
-		return slices.Contains(g.Apps, name)
+		return name != "" && g.Covers(name)
+	case g.Account != "":
+		return action != Administer || len(g.Patterns) == 0 // it could make a token without them
 	case action == Upload:
 		return len(g.Apps) > 0
 	}
 	return action == Monitor && g.Metrics
+}
+
+// Covers reports whether an app's name is among the token's.
+func (g Grant) Covers(name string) bool {
+	if g.Account == "" {
+		return slices.Contains(g.Apps, name)
+	}
+	return len(g.Patterns) == 0 || slices.ContainsFunc(g.Patterns, func(pattern string) bool {
+		matches, _ := path.Match(pattern, name) // Check lets no bad one in
+		return matches
+	})
 }

@@ -126,6 +126,26 @@ type Imported struct {
 	Revoked  []string `json:"revoked,omitempty"`
 	// Waiting have an app that is Undecided.
 	Waiting []string `json:"waiting,omitempty"`
+	// Displaced are accounts whose names others have here. They are left out, with their tokens.
+	Displaced []string `json:"displaced,omitempty"`
+}
+
+// OfAccounts returns the exported tokens that have no account, or one that is wanted.
+func OfAccounts(exported [][]byte, wanted func(app.AccountID) (bool, error)) (kept [][]byte, _ error) {
+	for _, value := range exported {
+		var found stored
+		err := cbor.Unmarshal(value, &found)
+		keep := found.Grant.Account == ""
+		if err == nil && !keep {
+			keep, err = wanted(found.Grant.Account)
+		}
+		if err != nil {
+			return nil, err
+		} else if keep {
+			kept = append(kept, value)
+		}
+	}
+	return kept, nil
 }
 
 // Import stores the exported tokens whose names are free, without the apps that are now a stranger's. One that was revoked here stays so.

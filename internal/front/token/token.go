@@ -1,6 +1,7 @@
-// Package token keeps the API tokens that are limited to given apps.
+// Package token keeps the API tokens that are limited to an account, or to given apps of the operator's.
 //
-// A token is NAME.SECRET. The directory holds only a hash of it, and every use is
+// A token is NAME.SECRET, or ACCOUNT/NAME.SECRET, which no earlier release takes for one.
+// The directory holds only a hash of it, and every use is
 // checked with the shard's quorum, so a revoked token fails on all nodes at once.
 package token
 
@@ -12,6 +13,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,12 +23,16 @@ import (
 	"tidewell/internal/cluster/directory"
 )
 
-const keyPrefix = directory.TokenKeyPrefix
+const (
+	keyPrefix   = directory.TokenKeyPrefix
+	maxPatterns = 100
+)
 
 // Errors that callers tell apart.
 var (
 	ErrExists  = errors.New("a token of that name exists: revoke it first, or choose another name")
 	ErrUnknown = errors.New("no such token")
+	ErrExpired = errors.New("the token has expired")
 )
 
 // Grant says what a token may do.
@@ -39,12 +45,40 @@ type Grant struct {
 	Created time.Time `cbor:"4,keyasint" json:"created"`
 	// Tenures holds, by name, the tenure that an app must have. Create fills it in, and leaves out zeros.
 	Tenures map[string]uint64 `cbor:"5,keyasint,omitempty" json:"-"`
+
+	// A token of an account has these in place of Apps, Metrics and Tenures. So a release that drops them leaves it no right.
+	Account app.AccountID `cbor:"6,keyasint,omitempty" json:"account,omitempty"`
+	Role    Role          `cbor:"7,keyasint,omitempty" json:"role,omitempty"`
+	// Patterns, if there are any, limit it to the account's apps that one matches.
+	Patterns []string  `cbor:"8,keyasint,omitempty" json:"patterns,omitempty"`
+	Expires  time.Time `cbor:"9,keyasint,omitzero" json:"expires,omitzero"`
+}
+
+// NameIn returns the full name of an account's token.
+func NameIn(account, name string) string { return account + "/" + name }
+
+// AccountNameOf takes a token or its full name, and returns "" unless it is an account's.
+func AccountNameOf(token string) string {
+	name, _, _ := strings.Cut(token, ".")
+	if account, _, ok := strings.Cut(name, "/"); ok && isName(name) {
+		return account
+	}
+	return ""
+}
+
+func isName(name string) bool {
+	account, own, ok := strings.Cut(name, "/")
+	return app.CheckName(name) == nil || ok && app.CheckAccountName(account) == nil && app.CheckName(own) == nil
 }
 
 // Check reports whether a token can be made for the grant.
 func (g Grant) Check() error {
-	if app.CheckName(g.Name) != nil {
-		return fmt.Errorf("bad token name %q: use 1 to 63 lower-case letters, digits and inner hyphens", g.Name)
+	if !isName(g.Name) || AccountNameOf(g.Name) != g.Account.Name() {
+		return fmt.Errorf("bad token name %.110q: use 1 to 63 lower-case letters, digits and inner hyphens", g.Name)
+	} else if g.Account != "" {
+		return g.checkInAccount()
+	} else if g.Role != "" || len(g.Patterns) > 0 || !g.Expires.IsZero() {
+		return errors.New("only an account's token has a role, patterns or an expiry: add --account NAME")
 	}
 	if len(g.Apps) == 0 && !g.Metrics {
 		return errors.New("the token would allow nothing: add --app NAME or --metrics")
@@ -54,6 +88,20 @@ func (g Grant) Check() error {
 		bad = errors.Join(bad, app.CheckName(name))
 	}
 	return bad
+}
+
+func (g Grant) checkInAccount() error {
+	if actionsOf[g.Role] == nil {
+		return fmt.Errorf("bad role %.20q: give --role %s, %s or %s", g.Role, Reader, Deployer, Admin)
+	} else if len(g.Patterns) > maxPatterns {
+		return fmt.Errorf("%d patterns: the limit is %d", len(g.Patterns), maxPatterns)
+	}
+	for _, pattern := range g.Patterns {
+		if app.CheckName(strings.ReplaceAll(pattern, "*", "a")) != nil {
+			return fmt.Errorf("bad pattern %.70q: give an app's name, in which * stands for any text", pattern)
+		}
+	}
+	return nil
 }
 
 type stored struct {
@@ -104,7 +152,7 @@ func (s Store) put(ctx context.Context, grant Grant, hash [sha256.Size]byte) err
 	return err
 }
 
-// Lookup returns a token's grant, or ErrUnknown.
+// Lookup returns a token's grant, ErrUnknown or ErrExpired.
 func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 	name, _, ok := strings.Cut(token, ".")
 	if !ok {
@@ -113,6 +161,8 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 	found, err := s.get(ctx, name)
 	if hash := sha256.Sum256([]byte(token)); err == nil && subtle.ConstantTimeCompare(hash[:], found.Hash[:]) != 1 {
 		return Grant{}, ErrUnknown
+	} else if expires := found.Grant.Expires; !expires.IsZero() && !time.Now().Before(expires) {
+		return Grant{}, fmt.Errorf("%w, at %s", ErrExpired, expires.UTC().Format(time.RFC3339))
 	}
 	return found.Grant, err
 }
@@ -120,7 +170,7 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 // Revoke ends the token of the given name, so that no restore brings it back. That holds even with ErrUnknown.
 func (s Store) Revoke(ctx context.Context, name string) error {
 	found, err := s.get(ctx, name)
-	if errors.Is(err, ErrUnknown) && app.CheckName(name) == nil {
+	if errors.Is(err, ErrUnknown) && isName(name) {
 		return cmp.Or(s.Directory.Retire(ctx, keyPrefix+name, absentToken+rand.Text()[:12]), err)
 	} else if err != nil {
 		return err
@@ -133,8 +183,18 @@ func (s Store) Revoke(ctx context.Context, name string) error {
 
 // List returns the grants in order of name. Gaps is as for the directory's Survey.
 func (s Store) List(ctx context.Context, gaps *directory.Gaps) ([]Grant, error) {
+	return s.list(ctx, keyPrefix, gaps)
+}
+
+// ListOf is List for one account.
+func (s Store) ListOf(ctx context.Context, id app.AccountID, gaps *directory.Gaps) ([]Grant, error) {
+	grants, err := s.list(ctx, keyPrefix+NameIn(id.Name(), ""), gaps)
+	return slices.DeleteFunc(grants, func(g Grant) bool { return g.Account != id }), err
+}
+
+func (s Store) list(ctx context.Context, prefix string, gaps *directory.Gaps) ([]Grant, error) {
 	grants := []Grant{}
-	err := s.Directory.Survey(ctx, keyPrefix, gaps, func(entry directory.Entry) error {
+	err := s.Directory.Survey(ctx, prefix, gaps, func(entry directory.Entry) error {
 		var found stored
 		err := cbor.Unmarshal(entry.Value, &found)
 		grants = append(grants, found.Grant)
@@ -144,7 +204,7 @@ func (s Store) List(ctx context.Context, gaps *directory.Gaps) ([]Grant, error) 
 }
 
 func (s Store) get(ctx context.Context, name string) (found stored, err error) {
-	if app.CheckName(name) != nil {
+	if !isName(name) {
 		return found, ErrUnknown
 	}
 	entry, err := s.Directory.Get(ctx, keyPrefix+name)

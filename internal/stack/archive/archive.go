@@ -2,7 +2,7 @@
 //
 // Each cluster writes under a lineage of its own, and each stack under its ID, so nothing that is restored writes over its origin:
 //
-//	LINEAGE/roster                          the apps, domains and tokens
+//	LINEAGE/roster                          the apps, domains, accounts and tokens
 //	LINEAGE/key-check                       tells a damaged roster from a wrong key while there is nothing else
 //	LINEAGE/files/DIGEST                    a release's bundle
 //	LINEAGE/apps/ID/POINT-FROM-FIRST.data   a volume.Delta for each volume that differs from point FROM

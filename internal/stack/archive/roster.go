@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/front/account"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/wait"
@@ -44,6 +45,8 @@ type Roster struct {
 	Origins map[app.ID]bool `cbor:"9,keyasint,omitempty" level:"6,optional"`
 	// RestoredFrom has the origin of each stack that a restore has made, unless that stack is destroyed.
 	RestoredFrom map[app.ID]app.ID `cbor:"10,keyasint,omitempty" level:"6,optional"`
+	// Accounts has all that the cluster ever had. Of two with one name, as after a loss, the later comes first.
+	Accounts []account.Account `cbor:"11,keyasint,omitempty" level:"7,optional"`
 	// Unread is nil if the whole directory has answered.
 	Unread *Unread `cbor:"-"`
 }
@@ -124,7 +127,20 @@ func (r *Roster) inherit(last Roster, retired directory.Retirements) error {
 			r.Domains[host] = id
 		}
 	}
+	r.inheritAccounts(last)
 	return r.inheritTokens(last, retired, outdated, allNoted)
+}
+
+func (r *Roster) inheritAccounts(last Roster) {
+	present := map[app.AccountID]bool{}
+	for _, each := range r.Accounts {
+		present[each.ID] = true
+	}
+	for _, each := range last.Accounts {
+		if !present[each.ID] {
+			r.Accounts = append(r.Accounts, each)
+		}
+	}
 }
 
 func (r *Roster) inheritTokens(last Roster, retired directory.Retirements, outdated map[string]bool, allNoted bool) (err error) {
@@ -186,7 +202,7 @@ func (r Roster) fateOf(id app.ID, pointMS int64) Fate {
 }
 
 func (r Roster) pause() time.Duration {
-	return min(max(rosterEvery, time.Duration(len(r.Apps)+len(r.Domains)+len(r.Tokens))*pausePerEntry), surveyEvery)
+	return min(max(rosterEvery, time.Duration(len(r.Apps)+len(r.Domains)+len(r.Tokens)+len(r.Accounts))*pausePerEntry), surveyEvery)
 }
 
 // OwnLineage returns the cluster's name in any archive, which the first caller makes up.

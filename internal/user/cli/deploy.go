@@ -30,6 +30,7 @@ type deployVerb struct {
 	Flags   procfile.Config `embed:""`
 	Image   string          `placeholder:"REF|FILE" help:"Deploy an OCI image from a registry or a 'docker save' archive. FOLDER then gives only settings."`
 	Node    string          `placeholder:"NAME" help:"Put a new app on this node and its neighbours."`
+	Account string          `placeholder:"NAME" help:"The account that the app belongs to, or is to. Only the cluster's own token needs it."`
 	NoStart bool            `help:"Register the app without running it. Its first request does."`
 }
 
@@ -37,6 +38,13 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	began := time.Now()
 	if err := app.CheckName(v.App.Name); err != nil {
 		return err
+	}
+	if v.Account != "" {
+		owner, err := api.Account(ctx, v.Account) // which an earlier release refuses
+		if err != nil {
+			return err
+		}
+		api = api.For(owner.ID)
 	}
 	if v.Image == "" {
 		v.Folder = cmp.Or(v.Folder, ".")

@@ -29,6 +29,9 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 		if failure := cmp.Or(a.Error, a.Failure); failure != "" {
 			notes = slices.Insert(notes, 0, failure)
 		}
+		if a.Account != "" && a.Account != cmp.Or(v.Query.Account, api.OwnAccount()) {
+			notes = append(notes, "account "+a.Account)
+		}
 		if a.Outdated {
 			outdated, notes = outdated+1, append(notes, "outdated")
 		}

@@ -127,7 +127,7 @@ func (v *restoreClusterVerb) restore(ctx context.Context, api *client.Client, so
 	var adds errgroup.Group // each takes a second
 	adds.SetLimit(restoresAtOnce)
 	for i, host := range archived.Domains {
-		adds.Go(func() error { failures[i] = api.AddDomain(ctx, name, host); return nil })
+		adds.Go(func() error { failures[i] = api.For(archived.ID.Account()).AddDomain(ctx, name, host); return nil })
 	}
 	_ = adds.Wait()
 	return errors.Join(failures...)
@@ -142,6 +142,9 @@ func restoreTokens(ctx context.Context, api *client.Client, source client.Archiv
 		if slices.Contains(lost, name) {
 			fmt.Println("The token", name, "works again: its cluster had lost it, and nobody had revoked it")
 		}
+	}
+	if len(outcome.Displaced) > 0 {
+		fmt.Fprintf(os.Stderr, "The accounts %v and their tokens were left out: other accounts have those names here\n", outcome.Displaced)
 	}
 	if len(outcome.Waiting) > 0 {
 		return fmt.Errorf("the tokens %v wait for apps that have no release yet; running this again goes on with those", outcome.Waiting)

@@ -41,7 +41,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	var rows [][]string
 	for _, row := range [][]string{
-		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
+		{"name", status.Name}, {"account", status.Account}, {"url", status.URL}, {"state", string(status.State)},
 		{"failing because", status.Failure}, {"release", "v" + strconv.Itoa(status.Version)},
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"short of disk", strings.Join(status.Short, ", ")},

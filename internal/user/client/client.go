@@ -26,6 +26,7 @@ import (
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
 	base, token  string
+	owner        string // see OwnerHeader
 	http         *http.Client
 	answeredUnix atomic.Int64
 }
@@ -89,6 +90,9 @@ func (c *Client) newRequest(ctx context.Context, method, path string, body io.Re
 		return nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+c.token)
+	if c.owner != "" {
+		req.Header.Set(OwnerHeader, c.owner)
+	}
 	return req, nil
 }
 

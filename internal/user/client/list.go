@@ -30,20 +30,28 @@ type Paging struct {
 
 // AppQuery selects apps.
 type AppQuery struct {
-	Paging `embed:""`
-	State  string `enum:",asleep,waking,awake,saving,stopped,failing,unknown" default:"" placeholder:"STATE" help:"Only apps in this state."`
-	Node   string `placeholder:"NAME" help:"Only apps with a replica on this node."`
+	Paging  `embed:""`
+	State   string `enum:",asleep,waking,awake,saving,stopped,failing,unknown" default:"" placeholder:"STATE" help:"Only apps in this state."`
+	Node    string `placeholder:"NAME" help:"Only apps with a replica on this node."`
+	Account string `placeholder:"NAME" help:"Only this account's apps."`
+}
+
+func (q AppQuery) path() string {
+	if q.Account != "" {
+		return accountPath(q.Account, "/apps")
+	}
+	return "/apps"
 }
 
 // Apps lists apps, without waking any.
 func (c *Client) Apps(ctx context.Context, q AppQuery) ([]App, error) {
-	all, err := list[App](ctx, c, "/apps", q.Paging, url.Values{"state": {q.State}, "node": {q.Node}})
+	all, err := list[App](ctx, c, q.path(), q.Paging, url.Values{"state": {q.State}, "node": {q.Node}})
 	return all.Items, err
 }
 
 // SurveyApps is Apps, but does not fail for a part of the directory that is away.
 func (c *Client) SurveyApps(ctx context.Context, q AppQuery) (Page[App], error) {
-	return list[App](ctx, c, "/apps", q.Paging, url.Values{"state": {q.State}, "node": {q.Node}, "partial": {"true"}})
+	return list[App](ctx, c, q.path(), q.Paging, url.Values{"state": {q.State}, "node": {q.Node}, "partial": {"true"}})
 }
 
 // Node is one member of the cluster.

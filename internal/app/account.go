@@ -1,0 +1,48 @@
+package app
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+)
+
+// AccountID names one account for ever: its name, a hyphen and a random part. The empty one is the operator.
+type AccountID string
+
+const (
+	// maxAccountName keeps a stack's ID, which has it, within a group's name.
+	maxAccountName     = 32
+	accountRandomChars = 8
+)
+
+// NewAccountID returns a fresh identity for the account called name.
+func NewAccountID(name string) AccountID {
+	return AccountID(name + "-" + strings.ToLower(rand.Text()[:accountRandomChars]))
+}
+
+// Name returns "" for the operator.
+func (a AccountID) Name() string { return string(a[:max(0, len(a)-1-accountRandomChars)]) }
+
+// CheckAccountName reports whether name can be an account's.
+func CheckAccountName(name string) error {
+	if !namePattern.MatchString(name) || len(name) > maxAccountName {
+		return fmt.Errorf("bad account name %.70q: use 1 to %d lower-case letters, digits and inner hyphens", name, maxAccountName)
+	}
+	return nil
+}
+
+// NewApp is NewID for an app of the account. The owner is part of the ID, so no copy
+// of the stack, however old, can be without it: see journal/design/accounts.md.
+func (a AccountID) NewApp(name string) ID {
+	if a == "" {
+		return NewID(name)
+	}
+	return NewID(name) + "." + ID(a)
+}
+
+// Account returns the stack's owner.
+func (id ID) Account() AccountID {
+	_, rest, _ := strings.Cut(string(id), ".")
+	_, account, _ := strings.Cut(rest, ".")
+	return AccountID(account)
+}

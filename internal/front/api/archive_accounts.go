@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/front/account"
+	"tidewell/internal/stack/archive"
+	"tidewell/internal/store/bucket"
+	"tidewell/internal/user/client"
+)
+
+// ownerOfRestored returns the account of an archived stack, which it brings back first if the cluster lacks it.
+// If another has that account's name by now, the app can only be had as the operator's copy.
+func (a *API) ownerOfRestored(ctx context.Context, asked client.Unarchive, name string) (app.AccountID, error) {
+	owner := asked.ID.Account()
+	if owner == "" {
+		return "", nil
+	} else if err := app.CheckAccountName(owner.Name()); err != nil {
+		return "", badRequest(err)
+	} else if _, err := a.accounts().Get(ctx, owner); !errors.Is(err, account.ErrUnknown) {
+		return owner, err
+	}
+	archived, err := a.archivedAccount(ctx, asked)
+	if err != nil {
+		return "", err
+	}
+	switch err := a.restoreAccount(ctx, archived); {
+	case !errors.Is(err, account.ErrExists):
+		return owner, err
+	case name == asked.ID.Name():
+		return "", failure(http.StatusConflict, "it belongs to an account called %s, which is not this cluster's of that name: `--app %s --as NAME` restores a copy for the operator", owner.Name(), asked.ID)
+	}
+	return "", nil
+}
+
+// archivedAccount does with the default ceilings if the roster lacks the account, which must keep no app out.
+func (a *API) archivedAccount(ctx context.Context, asked client.Unarchive) (account.Account, error) {
+	owner := asked.ID.Account()
+	lineage, err := a.openLineage(ctx, asked.ArchiveSource)
+	if err != nil {
+		return account.Account{}, err
+	}
+	roster, err := a.recentRoster(ctx, lineage)
+	if at := slices.IndexFunc(roster.Accounts, func(each account.Account) bool { return each.ID == owner }); at >= 0 {
+		return roster.Accounts[at], nil
+	}
+	return account.New(owner), err
+}
+
+func (a *API) restoreAccount(ctx context.Context, archived account.Account) error {
+	if err := a.checkAccountsAreKnown(); err != nil {
+		return err
+	}
+	return a.accounts().Add(ctx, archived)
+}
+
+// restoreAccounts adds those that the cluster lacks, and returns those whose names others have.
+func (a *API) restoreAccounts(ctx context.Context, roster archive.Roster) (displaced []string, _ error) {
+	for _, archived := range roster.Accounts {
+		if err := a.restoreAccount(ctx, archived); errors.Is(err, account.ErrExists) {
+			displaced = append(displaced, archived.ID.Name())
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return displaced, nil
+}
+
+func isRosterLost(err error) bool {
+	return errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged)
+}
