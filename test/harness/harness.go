@@ -54,6 +54,8 @@ type Cluster struct {
 	*dev.Cluster
 	Dir    string
 	Binary string
+	// Token is what clients call with: the cluster's own, unless As gives another.
+	Token string
 
 	t testing.TB
 }
@@ -76,6 +78,7 @@ func Start(t testing.TB, opts Options) *Cluster {
 		Env: append([]string{"TIDEWELL_FAILPOINTS=" + c.failpoints(), "TIDEWELL_BOOT_REST=1s"}, opts.Env...),
 	})
 	require.NoError(t, err)
+	c.Token = c.Cluster.Token
 	t.Cleanup(func() {
 		c.Kill()
 		for _, n := range c.Nodes {
@@ -135,6 +138,13 @@ func (c *Cluster) With(t testing.TB) *Cluster {
 	bound := *c
 	bound.t = t
 	return &bound
+}
+
+// As returns the same cluster as the holder of a token sees it.
+func (c *Cluster) As(token string) *Cluster {
+	seen := *c
+	seen.Token = token
+	return &seen
 }
 
 // Context returns a context that ends with the test, or after Patience.

@@ -204,6 +204,16 @@ func (c caller) mayUse(entry directory.App) error {
 	return nil
 }
 
+// refuseOthersApp stops a limited token before any handler runs. The name may still change hands before that looks.
+func (a *API) refuseOthersApp(r *http.Request) error {
+	if !callerOf(r).limited {
+		return nil
+	} else if _, err := a.namedApp(r); !errors.Is(err, route.ErrNoApp) && !errors.Is(err, directory.ErrSlow) { // a deploy asks its client back for that
+		return err
+	}
+	return nil
+}
+
 // namedApp returns the stack that has the call's name, by a quorum of the directory. The call may act on no other.
 // One that only reads does with a hint while the name's shard has no quorum, as a request does.
 func (a *API) namedApp(r *http.Request) (*route.Home, error) {

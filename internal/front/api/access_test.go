@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,7 @@ import (
 )
 
 func TestARouteThatDeclaresNoActionIsRefusedToTheOperatorToo(t *testing.T) {
-	a := &API{Options: Options{Token: "secret"}, public: http.NewServeMux()}
+	a := &API{Options: Options{Token: "secret"}, public: http.NewServeMux(), routes: map[string]token.Action{}}
 	served := func(http.ResponseWriter, *http.Request) error { return nil }
 	a.Handle("GET /declared", token.Operate, served)
 	a.Handle("GET /undeclared", 0, served)
@@ -20,5 +21,25 @@ func TestARouteThatDeclaresNoActionIsRefusedToTheOperatorToo(t *testing.T) {
 		call.Header.Set("Authorization", "Bearer secret")
 		a.public.ServeHTTP(answer, call)
 		require.Equal(t, want, answer.Code, path)
+	}
+}
+
+func TestEachRoutesActionFitsItsPath(t *testing.T) {
+	for pattern, needs := range Routes() {
+		require.True(t, needs.IsKnown(), pattern)
+		if needs != token.Operate {
+			require.Equal(t, needs.IsAboutApp(), strings.Contains(pattern, "{name}"), pattern)
+		}
+		if needs == token.View || needs == token.Browse {
+			require.True(t, strings.HasPrefix(pattern, "GET "), "%s is open to the role read", pattern)
+		}
+	}
+}
+
+func TestWhatShowsSecretsOrRowsIsClosedToReaders(t *testing.T) {
+	routes, reader := Routes(), token.Grant{Account: "acme-abcdefgh", Role: token.Reader}
+	for _, pattern := range []string{"GET /v1/apps/{name}/releases", "GET /v1/apps/{name}/logs", "GET /v1/apps/{name}/rewind", dumpPattern, dataPattern, tunnelPattern} {
+		require.Contains(t, routes, pattern)
+		require.False(t, reader.Allows(routes[pattern], "shop"), pattern)
 	}
 }

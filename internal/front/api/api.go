@@ -66,6 +66,7 @@ type API struct {
 	lastRoster                       atomic.Pointer[keptRoster]
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
+	routes            map[string]token.Action
 }
 
 // Handler serves a call. If it fails before it has answered, the error is the answer.
@@ -74,10 +75,30 @@ type Handler func(http.ResponseWriter, *http.Request) error
 // New returns an API that already serves other nodes. Server serves clients.
 func New(opts Options) *API {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
-	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux()}
+	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux(), routes: map[string]token.Action{}}
 	a.homes = upstream.NewPeers(a.peers, forwardService)
 	a.creations = newCreations(runtime.NumCPU())
+	a.addRoutes()
 
+	a.handleForwarded("GET /logs/{id}", a.serveLogs)
+	peer.Handle(a.peers, fateCall, a.serveFate)
+	peer.Handle(a.peers, summariesCall, a.serveSummaries)
+	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
+	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, wakesCall, a.serveWakes)
+	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
+	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
+	return a
+}
+
+// Routes returns the action that each call needs, by its pattern.
+func Routes() map[string]token.Action {
+	a := &API{public: http.NewServeMux(), forwarded: http.NewServeMux(), routes: map[string]token.Action{}}
+	a.addRoutes()
+	return a.routes
+}
+
+func (a *API) addRoutes() {
 	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
 	a.Handle(drainPattern, token.Operate, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
@@ -129,16 +150,6 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/origin", token.Change, a.createFork, a.fork)
 	a.handleAtHome("POST /v1/apps/{name}/restore", token.Change, prepareRestore, a.restore)
 	a.handleAtHome(tunnelPattern, token.Console, nil, a.tunnel)
-
-	a.handleForwarded("GET /logs/{id}", a.serveLogs)
-	peer.Handle(a.peers, fateCall, a.serveFate)
-	peer.Handle(a.peers, summariesCall, a.serveSummaries)
-	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
-	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
-	peer.Handle(a.peers, wakesCall, a.serveWakes)
-	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
-	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
-	return a
 }
 
 // Server returns a new server for clients.
@@ -166,11 +177,13 @@ func (a *API) server(handler http.Handler) *http.Server {
 // Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name,
 // and the handler must find that app by namedApp. Likewise for {account} and namedAccount.
 func (a *API) Handle(pattern string, needs token.Action, handler Handler) {
-	handler = a.outlastingStop(pattern, handler)
+	handler, a.routes[pattern] = a.outlastingStop(pattern, handler), needs
 	a.public.Handle(pattern, a.answering(a.authorized(needs, func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("name"); name != "" {
 			if err := app.CheckName(name); err != nil {
 				return badRequest(err)
+			} else if err := a.refuseOthersApp(r); err != nil {
+				return err
 			}
 		}
 		return handler(w, r)

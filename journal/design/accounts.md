@@ -1,0 +1,46 @@
+# An app's owner is part of its ID
+
+Topic: Data and ownership. A stack of an account is called `NAME.RANDOM.ACCOUNT-RANDOM`, so no copy of it can be without its owner.
+
+**Problem.** A token covered names, and could do everything with them. A teammate's token read secrets and destroyed an app, a customer could not list their apps, and any tenant could take any free domain.
+Who owns a name was a counter in 64 shards, and two dozen bugs had come from losing or restoring it.
+
+Only the choices were built, so the other ways have no measurements.
+
+## Where the owner stands
+
+The plan was a record in the stack's log. Following that field through each path gave this table, and the plan was dropped.
+
+| Path | With a field in the log | With the owner in the ID |
+|---|---|---|
+| A call's check | The log is on other nodes, so the directory needs a copy | The entry has the ID |
+| A node of `53947997` moves a replica | It rewrites the directory's entry, and drops the copy | It cannot change an ID |
+| Between a name's claim and the first record | The stack has no owner, and a second deploy may adopt it | It has one from the claim on |
+| `recover` gives a name back | It must open the log, whose last copy may lack the record | The group's name has it |
+| The archive | One more field in each link, and none before the first point | The folder's name has it, with or without a roster |
+| A domain's entry, a note of a destroy | They hold only the ID | The same, which is enough |
+
+The price: an app cannot change owners, and an account's name has at most 32 characters, so that a group's name fits in 128. Anyone who can list the archive's objects sees accounts' names, as they did apps'.
+The random part keeps a restore from giving one cluster's `acme` to another's.
+
+## The rest
+
+| Question | Choice | The other way |
+|---|---|---|
+| Counting and listing | The account's entry lists its apps, and is replaced by version | A key for each app needs a scan of 64 shards, and cannot count under a race |
+| When an app takes its place | On its home, just before the first release. A refusal is then a failed first deploy, which is undone as any other | Before the name's claim, a place that a crash has left cannot be told from one that is about to be used, except by a clock. After the claim, a listed stack without its name is gone for good |
+| What a ceiling bounds | The number of apps, and each app's limits | Sums would need a release and the account's entry to change together, in two logs |
+| Exceptions for one app | None: ceilings bind the operator too | A fork inherits them, which gave two bugs with the older tokens |
+| An earlier release and an account's token | Its name has a slash, which that release takes for no token. Its rights are in new fields, so one that rewrites it leaves it none | With the patterns in `Apps`, a token that passed through an old roster would cover the operator's app of that name |
+| An earlier release and `--account` | New paths, which it refuses | It ignores unknown fields of a grant, and would have made a full token |
+| An older token and an account's app | The app gets a tenure that no token has | An earlier release looks at nothing else |
+| Logs for `read` | No: PostgreSQL logs rows in its errors, and apps print secrets | |
+| Proof of a domain | A TXT record with the account's ID, at the name or above it up to the registered domain | A request to the domain shows only that it points at the cluster, as a customer's does who has left |
+
+A wrong guess: that each handler's own look at the app would do. The table test found four routes that judged their input first, so it could not tell whether they would have refused. The owner is now checked before any handler, and again where the handler takes the stack.
+
+## What stays
+
+**The tenures of names** stay for the tokens that have no account. Such a token may be made before its app, covers it whoever deploys it, loses it at a destroy, and may then deploy the name again. That takes a counter for each name, and programs rely on it. Accounts do not use it.
+
+**The roster** stays too. An account's app needs it only for its domains, its ceilings and its tokens, and to stay out once it is destroyed. It never decides whose an app is.
