@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/domain"
+	"tidewell/internal/front/requests"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
@@ -34,13 +35,14 @@ import (
 
 // Options connects the API to its node.
 type Options struct {
-	Cluster *cluster.Cluster
-	Stacks  *stack.Manager
-	Host    *host.Host
-	Bundles *bundle.Store
-	Builder *build.Builder
-	Router  *route.Router
-	Domains *domain.Keeper
+	Cluster  *cluster.Cluster
+	Stacks   *stack.Manager
+	Host     *host.Host
+	Bundles  *bundle.Store
+	Builder  *build.Builder
+	Router   *route.Router
+	Domains  *domain.Keeper
+	Requests *requests.Recorder
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
 	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
@@ -79,15 +81,7 @@ func New(opts Options) *API {
 	a.homes = upstream.NewPeers(a.peers, forwardService)
 	a.creations = newCreations(runtime.NumCPU())
 	a.addRoutes()
-
-	a.handleForwarded("GET /logs/{id}", a.serveLogs)
-	peer.Handle(a.peers, fateCall, a.serveFate)
-	peer.Handle(a.peers, summariesCall, a.serveSummaries)
-	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
-	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
-	peer.Handle(a.peers, wakesCall, a.serveWakes)
-	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
-	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
+	a.servePeers()
 	return a
 }
 
@@ -126,6 +120,7 @@ func (a *API) addRoutes() {
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
 	a.Handle("GET /v1/apps", token.Browse, a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
+	a.Handle("GET /v1/apps/{name}/requests", token.Inspect, a.requestLog)
 	a.Handle("POST /v1/apps/{name}/builds", token.Change, a.build)
 	a.Handle("POST /v1/apps/{name}/abandon", token.Destroy, a.abandon)
 	a.Handle("GET /v1/apps/{name}/domains", token.View, a.listDomains)
@@ -150,6 +145,18 @@ func (a *API) addRoutes() {
 	a.handleAtHome("POST /v1/apps/{name}/origin", token.Change, a.createFork, a.fork)
 	a.handleAtHome("POST /v1/apps/{name}/restore", token.Change, prepareRestore, a.restore)
 	a.handleAtHome(tunnelPattern, token.Console, nil, a.tunnel)
+}
+
+func (a *API) servePeers() {
+	a.handleForwarded("GET /logs/{id}", a.serveLogs)
+	a.handleForwarded("GET /requests/{id}", a.serveRequests)
+	peer.Handle(a.peers, fateCall, a.serveFate)
+	peer.Handle(a.peers, summariesCall, a.serveSummaries)
+	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
+	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, wakesCall, a.serveWakes)
+	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
+	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
 }
 
 // Server returns a new server for clients.
