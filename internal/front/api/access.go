@@ -180,10 +180,10 @@ func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
 
 // checkOwner tells the operator whose an app is, if it is not whose the call takes it for.
 func checkOwner(id app.ID, owner app.AccountID) error {
-	switch actual := id.Account(); {
-	case actual == owner:
+	switch actual := id.Account(); actual {
+	case owner:
 		return nil
-	case actual == "":
+	case "":
 		return failure(http.StatusConflict, "there is an app called %s, which belongs to no account; it was left as it is", id.Name())
 	default:
 		return failure(http.StatusConflict, "there is an app called %s, which belongs to the account %s; it was left as it is, and a deploy to it needs --account %[2]s", id.Name(), actual.Name())
