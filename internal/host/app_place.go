@@ -75,14 +75,14 @@ func (p *place) Vacate(ctx context.Context) error {
 	return a.awaitOldVersions(ctx, 0)
 }
 
-func (p *place) Fill(v deploy.Version, release app.Release, bundleDir string) {
+func (p *place) Fill(v deploy.Version, release app.Release, bundleDir, note string) {
 	a, proc := p.app, v.(version).proc
 	a.in.mu.Lock()
 	defer a.in.mu.Unlock()
 	a.in.changeRelease(p.net, release, bundleDir)
 	p.stepDown()
 	a.displace(p.net, drainLimit)
-	a.status = PartStatus{Note: "it was deployed", Asked: time.Now()}
+	a.status = PartStatus{Note: note, Asked: time.Now()}
 	proc.startWorkers()
 	a.install(proc)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,8 +75,7 @@ func testUpdatedAndMendedFilesAreSeen(t *testing.T, users int) {
 		return s.eval(fmt.Sprintf(`require("fs").readFileSync("%s/read") + " " + require("fs").existsSync("%[1]s/added")`, dir))
 	}
 	isOutdated := func() bool {
-		_, outdated := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
-		return outdated
+		return slices.ContainsFunc(app.Parts, func(name app.Part) bool { return s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[name].Outdated })
 	}
 	s.eval(`require("fs").openSync("/app/held") + require("fs").openSync("` + shared + `/held")`)
 	for dir, seenAt := range map[string]string{shared: shared, bundle: "/app"} {

@@ -79,6 +79,8 @@ type Spec struct {
 	Gate func(context.Context) error
 	// Renewing reports whether Save is to stop the running parts cleanly, not to capture them. It may be nil.
 	Renewing func() bool
+	// Spares reports whether such a Save is to capture the part all the same. It may be nil.
+	Spares func(app.Part) bool
 	// SparesKeys reports whether Save is to store a volatile cache's keys beside its image. It may be nil.
 	SparesKeys func() bool
 	// FetchBlock heals a damaged block from another copy of the image. It may be nil.

@@ -15,9 +15,6 @@ import (
 	"tidewell/internal/host/service"
 )
 
-// RenewalNote is the note of a part that was stopped so that it would boot with what is installed by then.
-const RenewalNote = "it was stopped cleanly for an update of its node"
-
 // fetchPatience outlasts a request, since the boot that follows it costs the cache.
 const fetchPatience = 20 * time.Second
 
@@ -151,33 +148,48 @@ func (h *Host) describeImage(id app.ID, part app.Part, ref image.Ref) (fileList,
 	return list, nil
 }
 
-// Needs returns the system's files that a stack's images on this node map, and
-// whether a part runs on, or was stopped over, files that are no longer installed.
-func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) (files []kept.File, outdated bool) {
-	parts := sealed.Parts
-	if found, awake := h.instances.Load(id); awake {
-		in := found.(*Instance)
-		parts, outdated = in.sealedParts(), in.runsFormerFiles()
-		if db := in.db.current(); db != nil {
-			installed := h.KeepModules()
-			for server, seen := range db.modules {
-				files = append(files, kept.File{Digest: seen})
-				outdated = outdated || cmp.Or(installed[server], seen) != seen
-			}
-		}
+// Need is what one part asks of the node's files.
+type Need struct {
+	// Files are the system's that its image maps. An outdated part that runs has those of the image that it woke from.
+	Files []kept.File
+	// Outdated says that it runs on, or was stopped over, files that are no longer installed.
+	Outdated bool
+}
+
+// Needs describes each part of a stack, as far as it runs or has its image on this node.
+func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) map[app.Part]Need {
+	needs, parts := map[app.Part]Need{}, sealed.Parts
+	var running map[app.Part]*process
+	found, awake := h.instances.Load(id)
+	if awake {
+		parts, running = found.(*Instance).sealedParts(), found.(*Instance).running()
 	}
 	for name, part := range parts {
-		outdated = outdated || part.Note == RenewalNote
+		need := Need{Outdated: part.Note == RenewalNote}
 		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
 			if mayPredateProxy(name, part) {
 				list, err := h.describeImage(id, name, part.Image)
-				outdated = outdated || err == nil && !list.trustsProxy
+				need.Outdated = need.Outdated || err == nil && !list.trustsProxy
 			}
-			mapped, _ := h.FilesOf(id, name, part.Image, release) // the next survey asks again
-			files = append(files, mapped...)
+			need.Files, _ = h.FilesOf(id, name, part.Image, release) // the next survey asks again
 		}
+		needs[name] = need
 	}
-	return files, outdated
+	for name, proc := range running {
+		need := Need{Outdated: proc.isOutdated()}
+		if need.Outdated && proc.pager != nil {
+			need.Files, _ = h.FilesOf(id, name, proc.in.spec.Sealed.Parts[name].Image, release)
+		}
+		if name == app.DB {
+			installed := h.KeepModules()
+			for server, seen := range proc.modules {
+				need.Files = append(need.Files, kept.File{Digest: seen})
+				need.Outdated = need.Outdated || cmp.Or(installed[server], seen) != seen
+			}
+		}
+		needs[name] = need
+	}
+	return needs
 }
 
 // trustsProxyLabel repeats SealedPart.TrustsProxy in the image, since a stack at the oldest level cannot record it.
@@ -205,14 +217,7 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 	return parts
 }
 
-func (in *Instance) runsFormerFiles() bool {
-	for _, proc := range in.running() {
-		if proc.predatesProxy || proc.runsFormerFiles() {
-			return true
-		}
-	}
-	return false
-}
+func (p *process) isOutdated() bool { return p.predatesProxy || p.runsFormerFiles() }
 
 func (p *process) runsFormerFiles() bool {
 	if p.cell.HoldsReplaced() {
@@ -226,17 +231,4 @@ func (p *process) runsFormerFiles() bool {
 		}
 	}
 	return false
-}
-
-// stopForRenewal stops the frozen parts if the spec asks for that. The app goes first, so that it never finds its neighbours gone.
-func (in *Instance) stopForRenewal(ctx context.Context) error {
-	if in.spec.Renewing == nil || !in.spec.Renewing() {
-		return nil
-	}
-	for _, name := range app.Parts {
-		if err := in.parts[name].stopFrozen(ctx, RenewalNote); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -15,9 +15,9 @@ func TestVisitorsComeFromTheProxysAddressOnceTheAppTrustsIt(t *testing.T) {
 	s := puppetStack(t, Options{})
 	requireCaller := func(want string, wantOutdated bool) {
 		t.Helper()
-		_, asleep := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
+		asleep := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[app.Web].Outdated
 		require.Equal(t, want, s.eval(`request.socket.remoteAddress.replace("::ffff:", "")`))
-		_, awake := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
+		awake := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[app.Web].Outdated
 		require.Equal(t, []bool{wantOutdated, wantOutdated}, []bool{asleep, awake})
 	}
 	proxy := sandbox.ProxyAddr.String()

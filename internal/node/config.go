@@ -34,10 +34,11 @@ type Config struct {
 	APITLS bool         `name:"api-tls" help:"Serve the API over TLS, with a --tls-cert."`
 	Certs  certs.Config `embed:""`
 
-	Remove        []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
-	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced. A wide outage is waited out for a day."`
-	RenewWithin   time.Duration `default:"24h" help:"How soon after a package update every stack runs the new files. 0 leaves them on the old ones."`
-	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
+	Remove             []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
+	RepairAfter        time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced. A wide outage is waited out for a day."`
+	RenewWithin        time.Duration `default:"24h" help:"How soon after a package update apps and sleeping stacks run the new files. 0 leaves all on the old ones."`
+	RenewServersWithin time.Duration `default:"720h" help:"The same for the PostgreSQL and Redis of a stack that never sleeps, whose requests then wait for their boot."`
+	ShutdownGrace      time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 
 	Programs     Programs       `embed:""`
 	Builds       build.Config   `embed:""`

@@ -6,7 +6,7 @@ import "tidewell/internal/app"
 type notes struct {
 	offer    *offer
 	calls    *[]app.Call // replaced, never changed
-	outdated bool        // see NoteOutdated
+	outdated *[]app.Part // see NoteOutdated
 	expected bool        // its images have been read early in this sleep
 }
 

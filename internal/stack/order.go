@@ -22,8 +22,8 @@ var (
 
 // Order says how a stack is to go to sleep. The zero value captures it, unless a request comes first.
 type Order struct {
-	// Stop ends the parts cleanly, and keeps only the cache's keys.
-	Stop bool
+	// Stop lists the parts that end cleanly, of which only the cache's keys are kept.
+	Stop []app.Part
 	// Evict lets no request cancel the sleep.
 	Evict bool
 	// Insist is Evict, and also ends commands after their grace, and tries again after a failure.
@@ -45,7 +45,10 @@ func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 
 // Sleep follows Leave. It puts the visit's epoch to sleep, and never a later one.
 func (v Visit) Sleep(ctx context.Context, order Order) error {
-	ordered := life.Order{Stop: order.Stop}
+	ordered := life.Order{Stop: len(order.Stop) > 0}
+	if ordered.Stop {
+		defer v.user.StopOnly(order.Stop)()
+	}
 	if order.Insist {
 		ordered.Force = life.Insist
 	} else if order.Evict {

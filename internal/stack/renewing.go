@@ -1,10 +1,12 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/life"
 )
 
 // ExpectReboot makes every sleep here keep the cache's keys, until the node ends: beside the images, or by a clean stop.
@@ -16,14 +18,49 @@ func (m *Manager) ExpectReboot(stop bool) {
 // ExpectsReboot reports whether ExpectReboot was called.
 func (m *Manager) ExpectsReboot() bool { return m.rebooting.Load() }
 
-// LeaveImages wakes the parts that sleep, since only one that runs can stop.
-func LeaveImages(ctx context.Context, instance Instance) error {
-	return epoch.LeaveImages(ctx, instance)
+// LeaveImages wakes those of the parts that sleep, since only one that runs can stop.
+func LeaveImages(ctx context.Context, instance Instance, parts []app.Part) error {
+	return epoch.LeaveImages(ctx, instance, parts)
 }
 
-// NoteOutdated records whether the stack waits to be renewed, for Status and Outdated.
-func (m *Manager) NoteOutdated(id app.ID, outdated bool) {
-	m.note(id, func(n *notes) { n.outdated = outdated })
+// yielder is a change that any other may call off.
+type yielder struct {
+	cancel func()
+	done   chan struct{}
+}
+
+// YieldingChange calls change under BeginChange. A deploy or a restore that comes meanwhile ends its context, and then it fails with ErrDeploying.
+func (v Visit) YieldingChange(ctx context.Context, change func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	y := &yielder{func() { cancel(ErrDeploying) }, make(chan struct{})}
+	v.user.yielder.Store(y)
+	defer close(y.done)
+	defer v.user.yielder.Store(nil)
+	if err := v.user.become(life.Change); err != nil {
+		return err
+	}
+	defer v.endChange()
+	if err := change(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// NoteOutdated records which parts wait to be renewed, for Status and Outdated.
+func (m *Manager) NoteOutdated(id app.ID, parts []app.Part) {
+	m.note(id, func(n *notes) {
+		if n.outdated = nil; len(parts) > 0 {
+			n.outdated = &parts
+		}
+	})
+}
+
+func (m *Manager) outdatedParts(id app.ID) []app.Part {
+	if parts := m.notesOn(id).outdated; parts != nil {
+		return *parts
+	}
+	return nil
 }
 
 // Outdated returns how many stacks wait to be renewed on this node.
@@ -31,7 +68,7 @@ func (m *Manager) Outdated() (count int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, n := range m.notes {
-		if n.outdated {
+		if n.outdated != nil {
 			count++
 		}
 	}

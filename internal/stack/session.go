@@ -40,6 +40,7 @@ type session struct {
 	firing   sync.Mutex
 	wakes    sessionWakes
 	answered atomic.Bool // a pass is done
+	yielder  atomic.Pointer[yielder]
 	disk     diskWatch
 	kernel   kernelWatch
 }

@@ -42,8 +42,8 @@ type Status struct {
 	RolledBack bool
 	// Full has a sentence for each volume that has no room.
 	Full []string
-	// Outdated says that the stack waits to be renewed. Only its home knows.
-	Outdated bool
+	// Outdated lists the parts that wait to be renewed. Only the stack's home knows.
+	Outdated []app.Part
 	// AwakeBecause says why a stack that is awake does not sleep.
 	AwakeBecause string
 	// LastWake is the stack's latest wake, if this node remembers it.
@@ -85,7 +85,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status := Status{
 		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Level: max(state.Level, format.Oldest), Replicas: m.Replicas(id),
-		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.outdatedParts(id),
 	}
 	status.Release, _ = state.Release()
 	status.Origin = state.Origin

@@ -51,11 +51,21 @@ func (v Visit) Leave() { v.user.leave(life.Left{}) }
 
 // BeginChange keeps other deploys and restores out until done is called. It fails with ErrDeploying.
 func (v Visit) BeginChange() (done func(), _ error) {
-	if err := v.user.become(life.Change); err != nil {
-		return nil, err
+	for {
+		y := v.user.yielder.Load()
+		if y != nil {
+			y.cancel()
+			<-y.done
+		}
+		if err := v.user.become(life.Change); err == nil {
+			return v.endChange, nil
+		} else if y == nil && v.user.yielder.Load() == nil {
+			return nil, err
+		}
 	}
-	return func() { _ = v.user.become(life.Command) }, nil
 }
+
+func (v Visit) endChange() { _ = v.user.become(life.Command) }
 
 // Context ends once the verb's time is up because the stack has to leave, or with the epoch.
 func (v Visit) Context() context.Context { return v.user.ctx }

@@ -51,7 +51,8 @@ epoch would save a commit, and lose the keys in a crash half-way. All three part
 
 Each stack's moment comes from a hash of its id and the replaced file's change time, so nothing is stored and a restart of the node moves no sleeping stack's deadline.
 An awake stack counts from when the node noticed, or one that had just been handed over would be stopped again at once.
-An app that never sleeps is out for the length of its boot. Starting its successor beside it, as a deploy does, would avoid that for the app but not for the database; it was not built.
+An app that never sleeps is out for the length of its boot. Starting its successor beside it, as a deploy does, would avoid that for the app but not for the database; it was not built then.
+[It has been since](renewing-by-parts.md), and now only the outdated parts restart.
 
 ## Kernels
 
@@ -86,7 +87,8 @@ PostgreSQL is the exception: it sees a copy of the modules of its own build, tak
 | `--renew-within` (24 h) | Who is renewed, one at a time |
 |---|---|
 | From 10% to 50% of it | Sleeping stacks, each at a moment of its own. A visitor who comes during those seconds waits for the boot. |
-| From 75% to 85% | Stacks that are still awake. Their requests are held as in a restart, and get a 503 if the boot takes over 4.5 s. |
+| From 75% to 85% | Apps that are still awake, beside their predecessors. |
+| From 75% to 85% of `--renew-servers-within` (30 days) | Servers that are still awake. Requests are held, and get a 503 if the boots take over 4.5 s. |
 
-The time counts from the update, or for an awake stack from when the node noticed it. `0` renews nothing. A renewal that fails is logged and tried again.
+The time counts from the update, or for an awake app from when the node noticed it. `0` renews nothing. A renewal that fails is logged and tried again.
 A copy is deleted half an hour after its last image, or sooner with a short `--renew-within`.

@@ -244,7 +244,7 @@ func TestAPostgreSQLThatIsAwakeInItsUpdateLoadsItsOwnModules(t *testing.T) {
 
 func TestOutdatedStacksAreRenewedWithTheirKeys(t *testing.T) {
 	t.Parallel()
-	c, files := startUpdatable(t, "--renew-within", "10s"), runtimeFiles(t)
+	c, files := startUpdatable(t, "--renew-within", "10s", "--renew-servers-within", "10s"), runtimeFiles(t)
 	folder := harness.NodeApp(t, nil)
 	for _, name := range []string{"sleeper", "busy"} {
 		c.Deploy(name, folder, "--idle", "1h")

@@ -41,7 +41,7 @@ type summary struct {
 func summarize(s stack.Status) summary {
 	return summary{
 		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
-		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated,
+		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: len(s.Outdated) > 0,
 	}
 }
 

@@ -21,7 +21,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 		Origin: describeOrigin(found.Origin), Off: found.Release.Off,
 	}
-	status.RolledBack = found.RolledBack
+	status.RolledBack, status.OutdatedParts = found.RolledBack, found.Outdated
 	for _, id := range found.Awaited {
 		status.Awaited = append(status.Awaited, client.Awaited{Name: a.Cluster.Members.Name(id), ID: id.String()})
 	}

@@ -21,6 +21,8 @@ type Candidate struct {
 	place     Place
 	folders   Folders
 	version   Version // nil until it is started
+	isFirst   bool    // no earlier version has jobs or files to lose
+	note      string  // why it has booted
 	decided   sync.Once
 }
 
@@ -32,6 +34,26 @@ func (d *Deployer) newCandidate(g *guest.Guest, release app.Release, bundleDir s
 // If the two would want the same port or files, the current one is stopped first, and Ensure waits for the outcome.
 // migrate, unless nil, is called just before the boot.
 func (d *Deployer) Replace(ctx context.Context, release app.Release, bundleDir string, out io.Writer, migrate func() error) (*Candidate, error) {
+	return d.try(ctx, release, bundleDir, out, func(c *Candidate, out io.Writer) error {
+		c.isFirst, c.note = release.Version == 1, "it was deployed"
+		return c.boot(c.guest.Context(), out, migrate)
+	})
+}
+
+// BootSuccessor is Replace for the current release itself, which has run before.
+func (d *Deployer) BootSuccessor(ctx context.Context) (*Candidate, error) {
+	release, _ := d.stack.App.Current()
+	bundleDir, err := d.stack.App.FindBundle(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return d.try(ctx, release, bundleDir, io.Discard, func(c *Candidate, out io.Writer) error {
+		c.note = "it was booted again for an update of its node"
+		return c.boot(c.guest.Context(), out, nil)
+	})
+}
+
+func (d *Deployer) try(ctx context.Context, release app.Release, bundleDir string, out io.Writer, boot func(*Candidate, io.Writer) error) (*Candidate, error) {
 	if err := d.stack.Cache.GiveUpBrokenFile(ctx, release); err != nil {
 		return nil, err
 	}
@@ -47,7 +69,7 @@ func (d *Deployer) Replace(ctx context.Context, release app.Release, bundleDir s
 	out, finish := guest.Detach(g.Context(), out)
 	defer finish(nil)
 	c := d.newCandidate(g, release, bundleDir, place)
-	if err := c.boot(g.Context(), out, migrate); err != nil {
+	if err := boot(c, out); err != nil {
 		defer c.Abandon()
 		return nil, g.Blame(err)
 	}
@@ -103,8 +125,7 @@ func (c *Candidate) start(ctx context.Context, server Program, out io.Writer) (e
 	if c.version, err = c.stack.App.NewVersion(server, out); err != nil {
 		return err
 	}
-	isFirst := c.release.Version == 1
-	if isFirst { // no earlier version has jobs to lose
+	if c.isFirst {
 		c.version.StartWorkers()
 	}
 	boot := func() error {
@@ -113,7 +134,7 @@ func (c *Candidate) start(ctx context.Context, server Program, out io.Writer) (e
 		}
 		return c.version.Boot(ctx)
 	}
-	if isFirst || c.place.IsVacated() {
+	if c.isFirst || c.place.IsVacated() {
 		err = boot()
 	} else if err = c.version.BootBeside(ctx, c.release, boot); errors.Is(err, ErrHasFiles) {
 		return err
@@ -163,7 +184,7 @@ func (c *Candidate) Abandon() {
 func (c *Candidate) Promote() {
 	c.decided.Do(func() {
 		defer c.guest.Leave()
-		c.place.Fill(c.version, c.release, c.bundleDir)
+		c.place.Fill(c.version, c.release, c.bundleDir, c.note)
 		c.folders.Decide(furnish.Current)
 	})
 }

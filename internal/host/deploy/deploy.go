@@ -80,8 +80,8 @@ type Place interface {
 	// Vacate stops the current version, and has requests wait.
 	Vacate(context.Context) error
 	IsVacated() bool
-	// Fill makes a version that serves the current one.
-	Fill(_ Version, _ app.Release, bundleDir string)
+	// Fill makes a version that serves the current one. note says why it has booted.
+	Fill(_ Version, _ app.Release, bundleDir, note string)
 	// Promise makes a release the current one, for the next request to boot.
 	Promise(_ app.Release, bundleDir string)
 	// GiveBack lets requests in again, and boots a version that Vacate has stopped in vain.

@@ -178,6 +178,14 @@ func (n *Net) ListeningPorts() ([]int, error) {
 	return slices.Compact(ports), err
 }
 
+// HasCallers reports whether a connection to a port may still be open at the end that has made it.
+func (n *Net) HasCallers(port int) bool {
+	sockets, err := n.sockets()
+	return err != nil || slices.ContainsFunc(sockets, func(socket *netlink.Socket) bool {
+		return socket.INode != 0 && int(socket.ID.DestinationPort) == port
+	})
+}
+
 // Unread returns how many bytes wait in each TCP socket that it could list, by its local and remote address.
 func (n *Net) Unread() map[[2]netip.AddrPort]int {
 	end := func(ip net.IP, port uint16) netip.AddrPort {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/user/dev"
 )
 
@@ -98,12 +99,15 @@ func (f *shareRun) renew(ctx context.Context) error {
 }
 
 // awaitRenewal returns once a stack is no longer outdated. If it was so only between two looks, its new epoch tells.
+// The servers of one that stays awake wait for a sleep that never comes.
 func (f *shareRun) awaitRenewal(ctx context.Context, s *stack, formerEpoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, f.RenewWithin+renewTimeout)
 	defer cancel()
 	for wasOutdated := false; sleepUntil(ctx, time.Now().Add(time.Second)) == nil; {
 		if status, err := f.api.Status(ctx, s.name); err == nil && !status.HomeSilent {
 			if (wasOutdated || status.Epoch > formerEpoch) && !status.Outdated {
+				return nil
+			} else if parts := status.OutdatedParts; wasOutdated && slices.Contains(f.awake, s) && len(parts) > 0 && !slices.Contains(parts, app.Web) {
 				return nil
 			}
 			wasOutdated = status.Outdated

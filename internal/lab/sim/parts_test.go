@@ -319,7 +319,7 @@ func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 	}
 	sealed := host.Sealed{Parts: map[app.Part]host.SealedPart{}}
 	maps.Copy(sealed.Parts, i.spec.Sealed.Parts)
-	renewing := i.spec.Renewing()
+	stopping := i.spec.Renewing()
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	r.images.mu.Lock()
@@ -329,7 +329,7 @@ func (i *instance) Save(ctx context.Context) (host.Sealed, error) {
 			ref := image.Ref{Name: fmt.Sprint(name, len(r.images.saved))}
 			r.images.saved[ref], r.images.held[r.ID][ref] = memory{slices.Clip(p.rows), p.value}, true
 			sealed.Parts[name] = host.SealedPart{Image: ref, Version: i.spec.Release.Version}
-			if renewing && name == app.Cache {
+			if renewing := stopping && !i.spec.Spares(name); renewing && name == app.Cache {
 				sealed.Parts[name] = host.SealedPart{Image: ref, DataOnly: true, Note: host.RenewalNote}
 			} else if renewing {
 				sealed.Parts[name] = host.SealedPart{Note: host.RenewalNote, Version: i.spec.Release.Version}

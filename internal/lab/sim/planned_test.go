@@ -185,12 +185,14 @@ func (l *plannedRun) moveHome(p caller) {
 }
 
 func (l *plannedRun) renew(p caller) {
-	evict := p.Chance(0.5)
+	evict, parts := p.Chance(0.5), sim.Pick(p.Dice, [][]app.Part{app.Parts, app.Parts, {app.Web}, {app.DB}, {app.Cache}, nil})
 	l.atHome(p, "renewal", endless, func(ctx context.Context, home *sim.Process) error {
-		if evict {
+		if parts == nil {
+			return verb.RenewApp(ctx, managerOf(home), stackID)
+		} else if evict {
 			defer l.evictions.begin(home)()
 		}
-		return verb.Renew(ctx, managerOf(home), stackID, evict)
+		return verb.Renew(ctx, managerOf(home), stackID, parts, evict)
 	})
 }
 

@@ -52,7 +52,8 @@ type Epoch struct {
 	sparing    atomic.Bool // see sparesKeys
 	pointIsDue atomic.Bool // followWrites runs
 
-	clockLead atomic.Int64 // a time.Duration, as checkClock last found it
+	spared    atomic.Pointer[[]app.Part] // see StopOnly
+	clockLead atomic.Int64               // a time.Duration, as checkClock last found it
 
 	mu        sync.Mutex    // guards the fields below
 	instance  Instance      // nil until something must run

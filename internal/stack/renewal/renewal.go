@@ -6,10 +6,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/crc32"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -39,16 +37,8 @@ type Options struct {
 	Files  *standby.Files
 	// Boots shares the survey.
 	Boots *preboot.Booter
-	// Within is how soon after an update every stack is to be renewed. Zero renews none.
-	Within time.Duration
+	Periods
 	Logger *slog.Logger
-}
-
-// waiting is an outdated stack that is at home here.
-type waiting struct {
-	noticed time.Time
-	since   time.Time // the update, if that was earlier
-	retry   time.Time // after a renewal that failed
 }
 
 type renewer struct {
@@ -80,25 +70,31 @@ func (r *renewer) survey(ctx context.Context) {
 		state, _ := r.Stacks.Peek(id) // collect meets its error
 		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
-		files, outdated := r.Host.Needs(id, state.Sealed, release)
-		outdated = outdated || state.CacheMustChange()
-		w := cmp.Or(r.waiting[id], waiting{noticed: began, since: began})
-		for _, file := range files {
-			at, seen := replaced[file]
-			if !seen {
-				r.Files.Ensure(r.Stacks.Replicas(id), file)
-				at = replacedAt(file, began)
-				replaced[file] = at
+		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry}
+		needs := r.Host.Needs(id, state.Sealed, release)
+		for _, name := range app.Parts {
+			outdated := needs[name].Outdated || name == app.Cache && w.cacheMustChange
+			a := cmp.Or(r.waiting[id].parts[name], age{noticed: began, since: began})
+			for _, file := range needs[name].Files {
+				at, seen := replaced[file]
+				if !seen {
+					r.Files.Ensure(r.Stacks.Replicas(id), file)
+					at = replacedAt(file, began)
+					replaced[file] = at
+				}
+				if !at.IsZero() {
+					outdated, a.since = true, slices.MinFunc([]time.Time{a.since, at}, time.Time.Compare)
+				}
 			}
-			if !at.IsZero() {
-				outdated, w.since = true, slices.MinFunc([]time.Time{w.since, at}, time.Time.Compare)
+			if outdated {
+				w.parts[name] = a
 			}
 		}
 		// Images of another kernel are left alone: a node that can run them may only be away.
-		outdated = outdated && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
-		if r.Stacks.NoteOutdated(id, outdated); outdated {
+		if len(w.parts) > 0 && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed)) {
 			found[id] = w
 		}
+		r.Stacks.NoteOutdated(id, found[id].outdated())
 	}
 	r.waiting = found
 	if err := r.collect(began.Add(-keepForSurveys * r.gap)); err != nil {
@@ -144,39 +140,38 @@ func replacedAt(file kept.File, now time.Time) time.Time {
 	return time.Unix(stat.Ctim.Unix())
 }
 
-// due spreads the stacks over the first half of the time, after a tenth in which the update can end.
-// One that is awake by then waits for its sleep, until three quarters have passed.
-func (w waiting) due(id app.ID, within time.Duration, awake bool) time.Time {
-	share := float64(crc32.ChecksumIEEE([]byte(id))) / math.MaxUint32
-	if awake {
-		return w.noticed.Add(time.Duration(float64(within) * (0.75 + 0.1*share)))
-	}
-	return w.since.Add(time.Duration(float64(within) * (0.1 + 0.4*share)))
-}
-
 // renewDue renews one stack at a time. Each boot and save takes its turn behind the node's wakes.
 func (r *renewer) renewDue(ctx context.Context) {
 	for _, id := range slices.Sorted(maps.Keys(r.waiting)) {
 		w, awake := r.waiting[id], r.Stacks.Active(id)
-		if now := time.Now(); now.Before(w.due(id, r.Within, awake)) || now.Before(w.retry) {
+		due := r.next(id, w, awake, time.Now())
+		if due == nothing {
 			continue
 		}
-		renewing, cancel := context.WithTimeout(ctx, renewTimeout)
-		err := verb.Renew(renewing, r.Stacks, id, awake)
-		cancel()
+		renewed, err := r.renew(ctx, id, w, due, awake)
 		switch _, elsewhere := errors.AsType[*stack.Elsewhere](err); {
 		case elsewhere: // the home will see to it
 			w.retry = time.Now().Add(r.Within / 20)
 			r.waiting[id] = w
 		case err == nil:
-			r.Logger.Info("stack was renewed", "stack", id)
-			delete(r.waiting, id)
+			r.Logger.Info("stack was renewed", "stack", id, "parts", renewed)
+			maps.DeleteFunc(w.parts, func(name app.Part, _ age) bool { return slices.Contains(renewed, name) })
+			r.Stacks.NoteOutdated(id, w.outdated())
 		case ctx.Err() != nil || errors.Is(err, verb.ErrRebooting):
 			return
-		case !errors.Is(err, stack.ErrSleepCancelled):
+		case !errors.Is(err, stack.ErrSleepCancelled) && !errors.Is(err, stack.ErrDeploying):
 			r.Logger.Warn("stack was not renewed", "stack", id, "error", err)
 			w.retry = time.Now().Add(r.Within / 20)
 			r.waiting[id] = w
 		}
 	}
+}
+
+func (r *renewer) renew(ctx context.Context, id app.ID, w waiting, due step, awake bool) ([]app.Part, error) {
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	if due == replaceApp {
+		return []app.Part{app.Web}, verb.RenewApp(ctx, r.Stacks, id)
+	}
+	return w.outdated(), verb.Renew(ctx, r.Stacks, id, w.outdated(), awake)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -56,7 +57,11 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		}
 	}
 	for _, part := range app.Parts {
-		rows = append(rows, []string{string(part), describePart(status.Parts[part], status.Details[part])})
+		text := describePart(status.Parts[part], status.Details[part])
+		if slices.Contains(status.OutdatedParts, part) {
+			text += "; outdated"
+		}
+		rows = append(rows, []string{string(part), text})
 	}
 	for _, worker := range status.Workers {
 		rows = append(rows, []string{"process " + worker.Name, fmt.Sprintf("%s; restarts: %d", worker.State, worker.Restarts)})

@@ -50,6 +50,8 @@ type Status struct {
 	Awaited []Awaited              `json:"awaited,omitempty"`
 	// RolledBack says that a replica's disk has lost writes which no other that answers has.
 	RolledBack bool `json:"rolled_back,omitempty"`
+	// OutdatedParts wait to be renewed.
+	OutdatedParts []app.Part `json:"outdated_parts,omitempty"`
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
 	// Short names the replicas whose disks are short for the app.

@@ -1,0 +1,70 @@
+package renewal
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"time"
+
+	"tidewell/internal/app"
+)
+
+// Periods say how soon after an update a part is to be renewed.
+type Periods struct {
+	// Within is for apps, and for all that sleeps. Zero renews nothing.
+	Within time.Duration
+	// ServersWithin is for a PostgreSQL or a Redis that stays awake. It counts as Within at least.
+	ServersWithin time.Duration
+}
+
+// age is how long a part has been outdated.
+type age struct {
+	noticed time.Time
+	since   time.Time // the update, if that was earlier
+}
+
+// waiting is an outdated stack that is at home here.
+type waiting struct {
+	parts map[app.Part]age
+	// cacheMustChange keeps the cache from waiting as long as an outdated one would.
+	cacheMustChange bool
+	retry           time.Time // after a renewal that failed
+}
+
+func (w waiting) outdated() []app.Part {
+	return slices.DeleteFunc(slices.Clone(app.Parts), func(name app.Part) bool { return w.parts[name] == age{} })
+}
+
+// step is what a stack is due for.
+type step uint8
+
+const (
+	nothing    step = iota
+	replaceApp      // beside its predecessor
+	stopParts       // all that are outdated
+)
+
+// next spreads the sleeping stacks over the first half of the time, after a tenth in which the update can end.
+// A part that is awake by then waits for its sleep, until three quarters of its period have passed.
+func (p Periods) next(id app.ID, w waiting, awake bool, now time.Time) (due step) {
+	share := float64(crc32.ChecksumIEEE([]byte(id))) / math.MaxUint32
+	passed := func(from time.Time, period time.Duration, part float64) bool {
+		return !now.Before(from.Add(time.Duration(float64(period) * part)))
+	}
+	early, late := 0.1+0.4*share, 0.75+0.1*share
+	for name, a := range w.parts {
+		switch {
+		case now.Before(w.retry):
+		case !awake:
+			if passed(a.since, p.Within, early) {
+				return stopParts
+			}
+		case !passed(a.noticed, p.Within, late): // it may have just been handed over
+		case name == app.Web:
+			due = replaceApp
+		case name == app.Cache && w.cacheMustChange, passed(a.since, p.ServersWithin, late):
+			return stopParts
+		}
+	}
+	return due
+}

@@ -1,0 +1,142 @@
+package ops
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/test/harness"
+)
+
+// waitingApp boots only while the cache has no key "hold", and counts each boot there. It fails while that key is "fail".
+func waitingApp(t *testing.T) string {
+	return harness.NodeApp(t, map[string]string{"Procfile": "web: sh boot.sh", "boot.sh": `ask() { redis-cli -u "$REDIS_URL" "$@" 2>/dev/null; }
+ask incr boots
+while hold=$(ask get hold); [ -n "$hold" ]; do [ "$hold" = fail ] && exit 1; sleep 0.05; done
+exec node server.js`})
+}
+
+func awaitBoots(c *harness.Cluster, name string, least int) {
+	c.Eventually(fmt.Sprint("boot ", least, " has begun"), func() (ok bool) {
+		var boots int
+		_, _ = fmt.Sscan(strings.Trim(c.Tidewell("redis", name, "GET", "boots"), "\"\n"), &boots)
+		return boots >= least
+	})
+}
+
+func TestAnAwakeAppIsRenewedBesideItsPredecessor(t *testing.T) {
+	t.Parallel()
+	c := startUpdatable(t, "--renew-within", "2s")
+	c.Deploy("busy", waitingApp(t), "--idle", "1h")
+	requireVisit(t, c, "busy", "", counters{1, 1, 1})
+	before := c.Status("busy")
+
+	c.Tidewell("redis", "busy", "SET", "hold", "fail")
+	update(t, runtimeFiles(t), c.Nodes...)
+	awaitBoots(c, "busy", 3)
+	requireVisit(t, c, "busy", "", counters{2, 2, 2}) // a successor that fails changes nothing
+
+	c.Tidewell("redis", "busy", "SET", "hold", "wait")
+	c.Eventually("a successor waits", func() bool { return strings.Contains(commandLines(c, "busy"), "boot.sh") })
+	requireVisit(t, c, "busy", "", counters{3, 3, 3})
+
+	c.Tidewell("redis", "busy", "DEL", "hold")
+	c.Eventually("only the servers wait", func() bool {
+		return slices.Equal(c.Status("busy").OutdatedParts, []app.Part{app.DB, app.Cache})
+	})
+	requireVisit(t, c, "busy", "", counters{1, 4, 4})
+	after := c.Status("busy")
+	require.Equal(t, before.Epoch, after.Epoch)
+	require.Equal(t, before.Version, after.Version)
+	require.Equal(t, before.Details[app.DB].Ready, after.Details[app.DB].Ready)
+	require.Regexp(t, `\ndb .*; outdated\n`, c.Tidewell("status", "busy"))
+
+	c.Sleep("busy")
+	awaitRenewed(t, c, "busy")
+	c.Eventually("it sleeps again", func() bool { s := c.Status("busy"); return s.State == app.Asleep && s.Parts[app.Web] == app.Asleep })
+	requireVisit(t, c, "busy", "image", counters{1, 5, 5})
+	require.False(t, runsFormerFiles(t, c, "busy"))
+}
+
+func TestADeployCallsARenewalOff(t *testing.T) {
+	t.Parallel()
+	c := startUpdatable(t, "--renew-within", "2s")
+	c.Deploy("busy", waitingApp(t), "--idle", "1h")
+	c.Tidewell("redis", "busy", "SET", "hold", "wait")
+	update(t, runtimeFiles(t)[1:2], c.Nodes...)
+	awaitBoots(c, "busy", 2)
+	c.Deploy("busy", harness.NodeApp(t, nil), "--idle", "1h")
+	requireVisit(t, c, "busy", "", counters{1, 1, 1})
+	c.Eventually("nothing is left to renew", func() bool { return !c.Status("busy").Outdated })
+}
+
+// Version 1 is the first only at its deploy.
+func TestARenewedAppWithFilesStopsBeforeItsSuccessorBoots(t *testing.T) {
+	t.Parallel()
+	c := startUpdatable(t, "--renew-within", "2s")
+	c.Deploy("busy", harness.NodeApp(t, map[string]string{
+		"Procfile": "web: exec 9>>/data/lock; flock -n 9 && echo alone >&9 || echo beside >&9; exec node server.js",
+	}), "--idle", "1h")
+	update(t, runtimeFiles(t)[1:2], c.Nodes...)
+	awaitRenewed(t, c, "busy")
+	require.Equal(t, "alone\nalone", c.Tidewell("run", "busy", "--", "cat", "/data/lock"))
+}
+
+func TestOnlyOutdatedPartsAreRenewedWhereConnectionsAllow(t *testing.T) {
+	t.Parallel()
+	c, files := startUpdatable(t, "--renew-within", "2s"), runtimeFiles(t)
+	c.Deploy("pooled", harness.NodeApp(t, nil))
+	c.Deploy("lone", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `let visits = 0
+require("http").createServer((req, res) => res.end(req.method == "GET" ? String(++visits) : "")).listen(process.env.PORT)`}))
+	visitLone := func(want string) {
+		reply := c.GetPatiently(c.Live(), "lone", "/")
+		require.Equal(t, [2]any{http.StatusOK, want}, [2]any{reply.Status, reply.Body})
+	}
+	requireVisit(t, c, "pooled", "", counters{1, 1, 1})
+	visitLone("1")
+	c.Tidewell("redis", "lone", "SET", "key", "kept")
+	serverOf := func(name string) string { return c.SQL(name, "SELECT pg_postmaster_start_time()") }
+	server := serverOf("pooled")
+	renewAsleep := func(file string, names ...string) {
+		epochs := map[string]uint64{}
+		for _, name := range names {
+			c.Sleep(name)
+			epochs[name] = c.Status(name).Epoch
+		}
+		update(t, []string{file}, c.Nodes...)
+		for _, name := range names {
+			c.Eventually(name+" is renewed, and sleeps", func() bool {
+				s := c.Status(name)
+				return s.Epoch > epochs[name] && !s.Outdated && s.State == app.Asleep && s.Parts[app.Web] == app.Asleep && s.Parts[app.Cache] == app.Asleep
+			})
+		}
+	}
+
+	renewAsleep(files[2], "pooled", "lone") // Redis
+	visitLone("2")
+	require.Contains(t, c.Tidewell("redis", "lone", "GET", "key"), "kept")
+	requireVisit(t, c, "pooled", "image", counters{1, 2, 2})
+	require.False(t, runsFormerFiles(t, c, "lone") || runsFormerFiles(t, c, "pooled"))
+
+	cache := c.Tidewell("redis", "pooled", "INFO", "server")
+	renewAsleep(files[1], "pooled") // Node
+	requireVisit(t, c, "pooled", "image", counters{1, 3, 3})
+	require.Equal(t, server, serverOf("pooled"))
+	_, runID, _ := strings.Cut(cache, "run_id:")
+	require.Contains(t, c.Tidewell("redis", "pooled", "INFO", "server"), runID[:40])
+	require.False(t, runsFormerFiles(t, c, "pooled"))
+}
+
+func commandLines(c *harness.Cluster, name string) (all string) {
+	for _, pid := range harness.Processes(c.Status(name).ID) {
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		all += string(line) + "\n"
+	}
+	return all
+}
