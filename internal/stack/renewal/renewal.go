@@ -154,7 +154,7 @@ func (r *renewer) renewDue(ctx context.Context) {
 			w.retry = time.Now().Add(r.Within / 20)
 			r.waiting[id] = w
 		case err == nil:
-			r.Logger.Info("stack was renewed", "stack", id, "parts", renewed)
+			r.Stacks.AfterRest(id, func() { r.Logger.Info("stack was renewed", "stack", id, "parts", renewed) })
 			maps.DeleteFunc(w.parts, func(name app.Part, _ age) bool { return slices.Contains(renewed, name) })
 			r.Stacks.NoteOutdated(id, w.outdated())
 		case ctx.Err() != nil || errors.Is(err, verb.ErrRebooting):
