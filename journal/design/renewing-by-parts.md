@@ -42,7 +42,10 @@ An app that connects between that look and the freeze is caught by the rule of e
 
 One run each, on three busy cores: an update of a library that only the app maps, a boot of 6 s, 10 requests a second.
 
-FIGURES
+| | Failed | Over 500 ms | Longest wait |
+|---|---|---|---|
+| All three parts stopped | 24 | 48 | The whole boot |
+| The app beside its predecessor | 0 of 431 | 0 | 50 ms |
 
 ## The benchmark
 
