@@ -92,6 +92,10 @@ func testUpdatedAndMendedFilesAreSeen(t *testing.T, users int) {
 	replaceFile(t, bundle+"/held", "new")
 	require.Equal(t, "newnew", s.mustRun("cat /app/held "+shared+"/held"))
 	require.True(t, isOutdated())
+
+	require.NoError(t, s.RenewApp(s.context()))
+	require.Equal(t, "new", s.eval(`require("fs").readFileSync(require("fs").openSync("`+shared+`/held"), "utf8")`))
+	require.False(t, s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[app.Web].Outdated, "it shares its predecessor's view, but none of its old files")
 }
 
 func TestWatchesOnReadOnlyFilesSurviveASleep(t *testing.T) {

@@ -18,6 +18,9 @@ In 2025 a Node stack's packages were updated in 23 weeks, and 18 of those concer
 The deploy's code took version 1 for "nothing has run before", and so would have started its workers early and let it meet the predecessor's first file in `/data`. That is now the deploy's to say.
 A successor that fails leaves the predecessor serving, where a bad library used to take the app down.
 
+The first version renewed an app again and again. A successor shares its predecessor's view of the system's files, so that they meet each other's locks, and has the updated ones mounted over it.
+It was taken to hold whatever had been covered for it. `restart` had the same flaw, which cost one needless boot. The tests of the renewal passed, since they ended at the first one; the benchmark's check of every answer found it.
+
 A renewal keeps deploys out, as any change does. An owner would not understand "another deploy is running", so a deploy or a restore calls the renewal off.
 
 ## The servers
