@@ -72,6 +72,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [own-overlays](design/own-overlays.md) | Each awake stack sees read-only files through its own overlays, so that its locks meet no other stack's. |
 | Saving and waking processes | [parts-and-kinds](design/parts-and-kinds.md) | How `host.Instance` was split into three parts with hooks, why they still share one lock, and how backups and deploys left it. |
 | Saving and waking processes | [peer-pids-and-inodes](design/peer-pids-and-inodes.md) | A stand-in with the old pid makes each Unix socket again, but nothing in Linux chooses an inode number. |
+| Saving and waking processes | [renewing-by-parts](design/renewing-by-parts.md) | An awake app is renewed beside its predecessor, servers wait for a sleep, and parts that are current keep their memory. Stands: yes. |
 | Saving and waking processes | [sandbox](design/sandbox.md) | Sandboxes are made ahead of time. Stands: yes. |
 | Saving and waking processes | [services](design/services.md) | PostgreSQL keeps its defaults, new databases are copies, and work is watched from outside. Stands: yes. |
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
