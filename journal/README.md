@@ -8,6 +8,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Data and ownership | [accounts](design/accounts.md) | A stack of an account is called `NAME.RANDOM.ACCOUNT-RANDOM`, so no copy of it can be without its owner. |
 | Data and ownership | [archive-retires-by-record](design/archive-retires-by-record.md) | What is absent from the cluster may be lost, so it stays in the archive until a note says that it was removed. |
 | Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
