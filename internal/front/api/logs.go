@@ -82,7 +82,7 @@ func (a *API) showLog(w http.ResponseWriter, r *http.Request, view logView) erro
 	if err != nil {
 		return err
 	}
-	done, err := a.logReads.await(r.Context(), callerOf(r), logReadsPerToken)
+	done, err := a.logReads.await(r.Context(), callerOf(r).withTeam(), logReadsPerToken)
 	if err != nil {
 		return err
 	}

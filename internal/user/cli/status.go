@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,7 +42,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	var rows [][]string
 	for _, row := range [][]string{
-		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
+		{"name", status.Name}, {"account", status.Account}, {"url", status.URL}, {"state", string(status.State)},
 		{"failing because", status.Failure}, {"release", "v" + strconv.Itoa(status.Version)},
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"short of disk", strings.Join(status.Short, ", ")},
@@ -56,7 +57,11 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 		}
 	}
 	for _, part := range app.Parts {
-		rows = append(rows, []string{string(part), describePart(status.Parts[part], status.Details[part])})
+		text := describePart(status.Parts[part], status.Details[part])
+		if slices.Contains(status.OutdatedParts, part) {
+			text += "; outdated"
+		}
+		rows = append(rows, []string{string(part), text})
 	}
 	for _, worker := range status.Workers {
 		rows = append(rows, []string{"process " + worker.Name, fmt.Sprintf("%s; restarts: %d", worker.State, worker.Restarts)})
