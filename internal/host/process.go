@@ -227,8 +227,12 @@ func (p *process) boot(ctx context.Context) error {
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return p.blame(err)
 	}
-	p.study = &study{Usage: capture.NewUsage(p.cell.Init, capture.UsageOptions{MemoryBytes: p.Limits.MemoryBytes, MayBeBroad: p.isOfApp()})}
-	return p.blame(p.awaitServing(ctx))
+	p.study = p.newStudy()
+	if err := p.awaitServing(ctx); err != nil {
+		return p.blame(err)
+	}
+	p.watchIdling()
+	return nil
 }
 
 func (p *process) placeFiles() error {

@@ -123,3 +123,27 @@ func TestSteadyRequestsAreHeldUpEverMoreRarely(t *testing.T) {
 	require.Less(t, held, 25)
 	require.Less(t, clears, 150)
 }
+
+func TestAFirstWakeWithoutARequestBeforeItKnowsTheTimersAndTheRuntime(t *testing.T) {
+	t.Parallel()
+	const (
+		tick    = `kept.ticks = 0; setInterval(() => { for (let i = 0; i < 1000; i++) kept.sum ^= kept.heap[i * 23 * 4096]; kept.ticks++ }, 100); 0`
+		objects = `kept.table = new Uint32Array(2 << 20).map((_, i) => i); 0`
+		lookUp  = `Array.from({length: 100}, (_, i) => kept.table[i * 37 % 100 * 10007]).join()`
+	)
+	s := pagedStack(t)
+	s.eval(`kept.heap = require("crypto").randomBytes(128 << 20); 0`)
+	s.eval(objects)
+	answer := s.eval(lookUp)
+	web := s.running()[app.Web]
+	eventually(t, "the boot's marks are cleared", web.study.idledSinceClearing.Load)
+	web.study.Forget() // as if the heap had been filled by the boot
+	s.eval(tick)
+	eventually(t, "the timer has run", func() bool { return s.eval("kept.ticks > 1") == "true" })
+	s.sleep()
+	s.eval("0")
+	timers := s.faults(app.Web)
+	require.Equal(t, answer, s.eval(lookUp))
+	require.Less(t, timers, int64(100))
+	require.Less(t, s.faults(app.Web)-timers, int64(10))
+}

@@ -63,6 +63,7 @@ type source struct {
 	shown  []mapping // where it has the pages of old
 	// rewritten gets the pages that were written to and are as before. It is nil for an object, whose writes are not noted.
 	rewritten map[uint64]bool
+	census    *census // nil unless its working set is to be guessed
 }
 
 // store returns the block of a page that may have changed. One that was in the working set is likely to stay in it, and to change again.
@@ -88,7 +89,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, sp.census})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
@@ -158,6 +159,7 @@ func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piec
 		if isZero(content) {
 			return nil
 		}
+		src.census.note(page, content)
 		id := written[page]
 		if id == 0 {
 			id, err = src.store(w, page, content)
