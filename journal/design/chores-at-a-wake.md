@@ -16,6 +16,6 @@ In three pairs of a storm whose Go apps were all overdue, 12 of 12 Go wakes coll
 
 **Cost.** The collection still comes, 64 s after the wake, and a heap that grows is collected as ever. An app that never rests takes 3 s longer to fall asleep. A sleep that holds requests does not wait, and a request calls the wait off.
 
-**Left.** Node collects 8 s after a wake if it was saved within 45 s of its boot. A minute's rest before the save that follows a boot should cure that. Java's young collections paused up to 250 ms, and Ruby's minor ones up to 466.
+**Left.** Node collects 8 s after a wake if it was saved within 45 s of its boot. [A rest](after-a-boot.md) now cures that, unless its idle time is shorter. Java's young collections paused up to 250 ms, and Ruby's minor ones up to 466.
 
 **Tests.** `TestAWakeLeavesGoAMinuteUntilItCollects` and `TestAwaitRestOutlastsAChore`.

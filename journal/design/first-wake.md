@@ -79,7 +79,7 @@ Its slowest answer took 37 to 46 ms instead of 10 to 36, and a sleep straight af
 ## What is left
 
 - Workers that are started by `exec`, as Node's `cluster` does, share no addresses. One that had no request starts blind.
-- So does a part that had no request at all. Ranking its pages by what they hold was not tried.
+- A part that had no request at all [has only a guess](after-a-boot.md).
 - A transparent huge page has one mark, so such memory is left out. Where they are on for all memory, large heaps learn from faults as before. That was not measured.
 - A processor does not mark a page again while it has the address cached. Few pages were missed for that, so nothing flushes it.
 
