@@ -10,16 +10,17 @@ func (img *Image) IsPacked(at int) bool {
 	return size < blockBytes
 }
 
-// SkeletonIn counts the packed blocks from a position on, up to end or the end of its layer.
+// SkeletonIn counts the packed blocks at the positions [start, end).
 // Reading them costs as much as diskPages in a row: a gap is read along, or takes another request.
 func (img *Image) SkeletonIn(start, end int) (pages, diskPages int) {
-	at := position(start)
-	x, slots := &img.placement.indexes[at.layer()], int(img.placement.layers[at.layer()].Slots)
 	bytes := 0
-	for _, entry := range x.sizes[x.seek(at.slot()).entry:x.seek(min(at.slot()+end-start, slots)).entry] {
-		_, size := spanOfEntry(entry)
-		if bytes += min(size, maxSkippedBytes); entry < blockBytes {
-			pages++
+	for at := position(start); int(at) < end && at.layer() < len(img.layers); at += position(layerSlots - at.slot()) {
+		x, slots := &img.placement.indexes[at.layer()], int(img.placement.layers[at.layer()].Slots)
+		for _, entry := range x.sizes[x.seek(min(at.slot(), slots)).entry:x.seek(min(at.slot()+end-int(at), slots)).entry] {
+			_, size := spanOfEntry(entry)
+			if bytes += min(size, maxSkippedBytes); entry < blockBytes {
+				pages++
+			}
 		}
 	}
 	return pages, bytes / PageSize

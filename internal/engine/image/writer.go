@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+
+	"tidewell/internal/engine/image/codec"
 )
 
 var errNotStored = errors.New("the content uses blocks that were not stored")
@@ -17,6 +19,7 @@ type Writer struct {
 	base      *Image // may be nil
 	next      BlockID
 	nextHot   BlockID
+	skeleton  gathering
 	fresh     *records // of the working set, and not in the base's hot files
 	source    Source
 	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
@@ -39,7 +42,10 @@ func NewWriter(ctx context.Context, dir string, base *Image, opts Options) (*Wri
 	}
 	// Random ranges of IDs never meet, even between a dropped save and its repeat, or two nodes.
 	first := BlockID(1 + rand.Uint64N(maxBlockID/2))
-	return &Writer{out: newOutput(ctx, f, opts), base: base, next: first, nextHot: first + maxBlockID/4, fresh: newRecords(opts)}, nil
+	return &Writer{
+		out: newOutput(ctx, f, opts), base: base, fresh: newRecords(opts),
+		next: first, skeleton: gathering{next: first + maxBlockID/8}, nextHot: first + maxBlockID/4,
+	}, nil
 }
 
 func sameFile(a, b *os.File) bool {
@@ -53,35 +59,51 @@ func (w *Writer) StoreEqualPagesOnce() {
 	w.byContent, w.shared = map[[16]byte]BlockID{}, map[BlockID]bool{}
 }
 
-// Append stores a page. Successive new blocks get successive IDs.
-func (w *Writer) Append(page []byte) (BlockID, error) {
-	id, isNew := w.name(page, &w.next)
-	if !isNew {
-		return id, nil
-	}
-	return id, w.out.addBlock(id, page)
+// Append stores a page. Successive new blocks get successive IDs, unless the skeleton is gathered.
+func (w *Writer) Append(page []byte) (id BlockID, err error) {
+	id = w.name(page, func() BlockID {
+		o, next := w.out, &w.next
+		o.record = o.packer.Pack(o.record[:0], (*codec.Page)(page))
+		gathered := w.skeleton.takes(len(o.record) + checksumBytes)
+		if gathered {
+			next = &w.skeleton.next
+		}
+		id := *next
+		*next++
+		sum := checksum(id, page)
+		if o.record = append(o.record, sum[:]...); gathered {
+			err = w.gather(o.record)
+		} else {
+			err = o.appendRecord(id, o.record)
+		}
+		return id
+	})
+	return id, err
 }
 
 // AppendHot is Append for a page that will probably be in the working set. It then takes no room in a layer.
 func (w *Writer) AppendHot(page []byte) BlockID {
-	id, isNew := w.name(page, &w.nextHot)
-	if isNew {
-		w.fresh.pack(id, page)
-	}
-	return id
+	return w.name(page, func() BlockID {
+		w.fresh.pack(w.nextHot, page)
+		w.nextHot++
+		return w.nextHot - 1
+	})
 }
 
-func (w *Writer) name(page []byte, next *BlockID) (_ BlockID, isNew bool) {
-	if w.byContent != nil {
-		key := digest(page)
-		if earlier, seen := w.byContent[key]; seen {
-			w.shared[earlier] = true
-			return earlier, false
-		}
-		w.byContent[key] = *next
+// name returns the block of an equal page, or else calls store.
+func (w *Writer) name(page []byte, store func() BlockID) BlockID {
+	if w.byContent == nil {
+		return store()
 	}
-	*next++
-	return *next - 1, true
+	key := digest(page)
+	id, seen := w.byContent[key]
+	if seen {
+		w.shared[id] = true
+	} else {
+		id = store()
+		w.byContent[key] = id
+	}
+	return id
 }
 
 // Source supplies pages of the working set during Commit, to several goroutines at once.
@@ -118,6 +140,9 @@ func listBlocks(c *Content) listing { return listing{c, c.liveBlocks(), c.listHo
 
 // commit needs no rename: nobody looks for the name before it returns, and a torn manifest fails its check.
 func (w *Writer) commit(ref Ref, c listing, encoded []byte) error {
+	if err := w.writeGathered(); err != nil {
+		return err
+	}
 	if err := w.writeHot(c.pieces); err != nil {
 		return err
 	}
@@ -141,6 +166,7 @@ func (w *Writer) commit(ref Ref, c listing, encoded []byte) error {
 
 // completeLayers sees to it that each live block is in a layer or in the working set.
 func (w *Writer) completeLayers(c listing) error {
+	w.out.placement.sortRuns()
 	_, lacking := w.out.placement.split(c.live)
 	var inherited []run
 	if w.base != nil {

@@ -9,8 +9,8 @@ type Layers interface {
 	SkeletonIn(start, end int) (pages, diskPages int)
 }
 
-// skeletonSizes are the ranges whose skeleton is loaded beside the process, largest first. None crosses a layer's end.
-var skeletonSizes = [...]int{16384, 4096, 1024, 256}
+// skeletonSizes are the ranges whose skeleton is loaded beside the process, largest first.
+var skeletonSizes = [...]int{262144, 65536, 16384, 4096, 1024, 256}
 
 // leastSkeletonFaults, outside a range's busiest quarter, are more than chance.
 const leastSkeletonFaults = 4
