@@ -27,7 +27,7 @@ func (f *Forecast) isBought(position int) bool {
 
 // buySkeleton returns the largest range around a counted fault whose skeleton costs less than the faults to come, and that cost.
 func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range, cost float64) {
-	for _, size := range skeletonSizes {
+	for i, size := range skeletonSizes {
 		a := area{Around(position, size), true}
 		t := f.ranges[a]
 		if t.spread() < leastSkeletonFaults {
@@ -37,10 +37,22 @@ func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range,
 			pages, diskPages := f.Layers.SkeletonIn(a.Start, a.End)
 			t.cost = float64(pages)*p.install + float64(diskPages)*p.page/largeReadGain
 		}
-		t.bought = toCome*float64(t.spread())*p.fault >= t.cost
+		cost = max(t.cost-t.paid, 1)
+		t.bought = toCome*float64(t.spread())*p.fault >= cost
 		if f.ranges[a] = t; t.bought {
-			return a.Range, t.cost
+			f.credit(position, skeletonSizes[:i], cost)
+			return a.Range, cost
 		}
 	}
 	return Range{}, 0
+}
+
+// credit books what a part has cost on the ranges of those sizes around it, whose rest is so much cheaper.
+func (f *Forecast) credit(position int, sizes []int, cost float64) {
+	for _, size := range sizes {
+		a := area{Around(position, size), true}
+		t := f.ranges[a]
+		t.paid += cost
+		f.ranges[a] = t
+	}
 }
