@@ -13,6 +13,8 @@ const (
 	MaxReadPages = 128
 	// WindowPages is the most that a fault reads. A disk takes about half as long again for them as for one.
 	WindowPages = 64
+	// LargePages are too many to bring for a page load.
+	LargePages = 256 << 20 / PageSize
 
 	checksumBytes = 8
 	blockBytes    = PageSize + checksumBytes

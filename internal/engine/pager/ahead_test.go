@@ -140,3 +140,13 @@ func TestFaultsOnPagesThatPackBringThoseAndLeaveTheData(t *testing.T) {
 	require.Greater(t, s.Pager.PendingPages(), heapPages*2/3)
 	s.do("scan", 0, heapPages)
 }
+
+func TestALargeHeapsSkeletonIsSavedSideBySide(t *testing.T) {
+	t.Parallel()
+	const pages, every = image.LargePages * 9 / 8, 32
+	s := boot(t, compile(t, "heap"), fmt.Sprint(pages*image.PageSize/megabyte))
+	s.do("thin", every-1, pages/every)
+	s.Cycle()
+	require.Less(t, s.Pager.SkeletonRuns(), pages/every/20)
+	s.do("scan", 0, pages)
+}

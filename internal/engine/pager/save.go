@@ -12,7 +12,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/engine/image"
-	"tidewell/internal/engine/policy"
 	"tidewell/internal/engine/proc"
 )
 
@@ -109,7 +108,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
-		w.GatherSkeleton(sp.changedPages() > policy.LargePages)
+		w.GatherSkeleton(sp.changedPages() > image.LargePages)
 		heads, err := sp.writeHeads(ctx, w, sources[i])
 		if err == nil {
 			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], heads)

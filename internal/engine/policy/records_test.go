@@ -29,19 +29,19 @@ func onRecords(faults, over, lacking, waiting int) (windows, streamedAt int) {
 }
 
 func TestAPageLoadsRecordsInALargeHeapBringNothingElse(t *testing.T) {
-	const pageLoad, heap = 1200, 2 * LargePages
+	const pageLoad, heap = 1200, 2 * largePages
 	windows, streamedAt := onRecords(pageLoad, heap, heap, 6)
 	require.Zero(t, windows)
 	require.Zero(t, streamedAt)
 
-	_, streamedAt = onRecords(pageLoad, LargePages, LargePages, 6)
+	_, streamedAt = onRecords(pageLoad, largePages, largePages, 6)
 	require.Positive(t, streamedAt, "a small heap is still streamed")
 	_, streamedAt = onRecords(pageLoad, heap, heap, 10*pageLoadRequests)
 	require.Positive(t, streamedAt, "and so is a large one for a crowd")
 }
 
 func TestRecordsBeyondAPageLoadCountFromTheFirst(t *testing.T) {
-	const heap = 2 * LargePages
+	const heap = 2 * largePages
 	_, streamedAt := onRecords(2*ownFaults, heap, heap, 1)
 	require.Equal(t, ownFaults, streamedAt)
 }

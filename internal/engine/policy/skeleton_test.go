@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/pace"
 )
 
 // sparseSkeleton has one page that packs in every 32.
@@ -45,4 +47,39 @@ func TestChunksThatAreWorkedThroughComeAtTheirFirstFault(t *testing.T) {
 	require.Less(t, follow(fastDisk, time.Millisecond, touches).faults, 3*chunks/2)
 	after := follow(fastDisk, time.Millisecond, append(touches, scattered(200, heapPages)...))
 	require.Less(t, after.installed, (chunks+2*mostTrusted)*64, "the trust ends")
+}
+
+// gatheredSkeleton is a sixteenth of the pages, in runs of 256.
+type gatheredSkeleton struct{}
+
+func (gatheredSkeleton) IsPacked(position int) bool { return position%4096 < 256 }
+
+func (gatheredSkeleton) SkeletonIn(start, end int) (pages, diskPages int) {
+	pages = max((end-start)/16, 256)
+	return pages, pages / 3
+}
+
+// onSkeleton touches pages all over the skeleton of 1 GB, and returns how many faulted and how many were bought.
+func onSkeleton(touches int, prices Prices) (o outcome) {
+	f, bought := Forecast{Layers: gatheredSkeleton{}}, make([]bool, heapPages)
+	for _, n := range scattered(touches, heapPages/16) {
+		if position := n/256*4096 + n%256; !bought[position] {
+			o.faults++
+			advice := f.Fault(0, uint64(n*16), position, heapPages, prices)
+			for i := advice.Skeleton.Start; i < advice.Skeleton.End; i++ {
+				if !bought[i] && f.Layers.IsPacked(i) {
+					bought[i], o.installed = true, o.installed+1
+				}
+			}
+		}
+	}
+	return o
+}
+
+func TestAPageLoadSoonBuysASkeletonThatOneRequestDoesWithout(t *testing.T) {
+	node := pace.Prices{Fault: 100 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}
+	require.Less(t, onSkeleton(1200, PricesAt(node, 6, true)).faults, 75)
+	require.Zero(t, onSkeleton(64, PricesAt(node, 1, true)).installed)
+	node.Pressure = 1
+	require.Zero(t, onSkeleton(64, PricesAt(node, 6, true)).installed, "no processor is free to spare the faults")
 }

@@ -9,7 +9,7 @@
 //	write  changes them too, in a word that no check looks at
 //	scan   checks that many pages in order, from the page SEED on
 //	heads  checks the first page of that many aligned 256 KiB chunks
-//	thin   zeroes what no check looks at in that many pages, so that they compress
+//	thin   zeroes what no check looks at in that many pages, so that they compress, and skips SEED after each
 //	link   fills that many pages with pointers, each to the page that many later
 //	chase  reads 300 of those pages, drawn by the seed, and checks where they point
 //	fork   is a read in a new child
@@ -50,7 +50,7 @@ static void run(const char *verb, uint64_t seed, uint64_t count) {
 	for (uint64_t i = 0; i < count; i++) {
 		uint64_t first = (strcmp(verb, "scan") ? mix(mix(seed) + i) : seed + i) % pages * WORDS;
 		if (!strcmp(verb, "thin")) {
-			first = i * WORDS;
+			first = i * (seed + 1) * WORDS;
 			for (uint64_t w = 0; w < WORDS; w++) heap[first + w] *= w % 85 == 1;
 		}
 		if (!strcmp(verb, "heads")) first = (i * 64 + -(uint64_t)heap / 4096 % 64) % pages * WORDS;
