@@ -4,7 +4,7 @@ Topic: Speed under load. A save gathers the pages that pack, and a page load buy
 
 ## The problem
 
-We logged every fault of six requests on new routes to a heap of 2 GB. Each request reads 201 records, so 1,250 faults are their bodies, which nothing predicts. But Node took 880 more on its [skeleton](skeleton.md), and Python 620. The earlier studies had 250, from smaller heaps.
+We logged every fault of six requests on new routes to a heap of 2 GB. Each request reads 201 records, so 1,250 faults are their bodies, which nothing predicts. But Node took 880 more on its [skeleton](skeleton.md). The earlier studies had 250, from smaller heaps.
 
 - V8 maps its chunks at random addresses, and a save goes by address. So one route's objects lie all over the layers, a few pages in each chunk, and a range of them took a read for each island. The policy saw that price and rightly bought little, late.
 - What it bought were 900 small reads, in the same queue as the chain.
@@ -23,14 +23,14 @@ Faults on the skeleton, in means of three or four wakes on a busy machine:
 
 | | Node | Python | Go |
 |---|---|---|---|
-| Before | 880 | 620 | 440 |
-| Gathered, with ranges of 64 MB | 770 | 620 | 440 |
-| … wide ranges | 430 | 460 | 310 |
-| … abreast | 180 | 160 | 250 |
+| Before | 877 | Not run | Not run |
+| Gathered, with ranges of 64 MB | 773 | 624 | 445 |
+| … wide ranges | 425 | 477 | 328 |
+| … abreast | 170 | 148 | 245 |
 
-Python's and Go's skeletons were in long runs already, so their first two rows are one measurement. Go's six threads go on faulting while its skeleton comes.
+Go's six threads go on faulting while its skeleton comes.
 
-**Cost.** Such a wake reads 10 to 25 MB more, and holds the whole skeleton, a tenth of its heap. The manifest of 2 GB of Node grows from 1.3 to 1.7 MB, since each island is an extent. Where skeleton and data take turns more often than one page in eight, the writer leaves them together.
+**Cost.** Such a wake reads up to 45 MB more, and holds the whole skeleton, a tenth of its heap. The manifest of 2 GB of Node grows from 1.3 to 1.7 MB, since each island is an extent. Where skeleton and data take turns more often than one page in eight, the writer leaves them together.
 
 ## Not built
 
