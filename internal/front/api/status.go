@@ -21,7 +21,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		DiskUsedBytes: found.DiskUsedBytes, DiskLimitBytes: found.Release.Limits.DiskBytes, Background: a.Stacks.Background(call.id),
 		Origin: describeOrigin(found.Origin), Off: found.Release.Off,
 	}
-	status.RolledBack = found.RolledBack
+	status.RolledBack, status.OutdatedParts = found.RolledBack, found.Outdated
 	for _, id := range found.Awaited {
 		status.Awaited = append(status.Awaited, client.Awaited{Name: a.Cluster.Members.Name(id), ID: id.String()})
 	}
@@ -37,13 +37,16 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		}
 	}
 	if found.LastWake != nil && found.AwakeBecause != "" {
-		status.WokenBy = found.LastWake.Cause
+		status.WokenBy, status.WokenByRequest = found.LastWake.Cause, found.WokenByRequest
+	}
+	if call.reader {
+		withhold(&status)
 	}
 	return Answer(w, status, nil)
 }
 
 func (a *API) describe(id app.ID, s summary) client.App {
-	described := client.App{Name: id.Name(), State: s.State, Failure: s.Failure, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
+	described := client.App{Name: id.Name(), Account: id.Account().Name(), State: s.State, Failure: s.Failure, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
 	described.HomeSilent, described.Forks = s.State == app.Unknown, a.forksOf(id)
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)
