@@ -8,6 +8,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 
 | Topic | Entry | In short |
 |---|---|---|
+| Data and ownership | [accounts](design/accounts.md) | A stack of an account is called `NAME.RANDOM.ACCOUNT-RANDOM`, so no copy of it can be without its owner. |
 | Data and ownership | [archive-retires-by-record](design/archive-retires-by-record.md) | What is absent from the cluster may be lost, so it stays in the archive until a note says that it was removed. |
 | Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
@@ -72,6 +73,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [own-overlays](design/own-overlays.md) | Each awake stack sees read-only files through its own overlays, so that its locks meet no other stack's. |
 | Saving and waking processes | [parts-and-kinds](design/parts-and-kinds.md) | How `host.Instance` was split into three parts with hooks, why they still share one lock, and how backups and deploys left it. |
 | Saving and waking processes | [peer-pids-and-inodes](design/peer-pids-and-inodes.md) | A stand-in with the old pid makes each Unix socket again, but nothing in Linux chooses an inode number. |
+| Saving and waking processes | [renewing-by-parts](design/renewing-by-parts.md) | An awake app is renewed beside its predecessor, servers wait for a sleep, and parts that are current keep their memory. Stands: yes. |
 | Saving and waking processes | [sandbox](design/sandbox.md) | Sandboxes are made ahead of time. Stands: yes. |
 | Saving and waking processes | [services](design/services.md) | PostgreSQL keeps its defaults, new databases are copies, and work is watched from outside. Stands: yes. |
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
@@ -88,6 +90,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
+| Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [storm-roofline](design/storm-roofline.md) | What the disk, the cores and serial reads allow in each storm, and how near whole restores and windows came. Stands: yes. |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,8 +75,7 @@ func testUpdatedAndMendedFilesAreSeen(t *testing.T, users int) {
 		return s.eval(fmt.Sprintf(`require("fs").readFileSync("%s/read") + " " + require("fs").existsSync("%[1]s/added")`, dir))
 	}
 	isOutdated := func() bool {
-		_, outdated := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
-		return outdated
+		return slices.ContainsFunc(app.Parts, func(name app.Part) bool { return s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[name].Outdated })
 	}
 	s.eval(`require("fs").openSync("/app/held") + require("fs").openSync("` + shared + `/held")`)
 	for dir, seenAt := range map[string]string{shared: shared, bundle: "/app"} {
@@ -92,6 +92,10 @@ func testUpdatedAndMendedFilesAreSeen(t *testing.T, users int) {
 	replaceFile(t, bundle+"/held", "new")
 	require.Equal(t, "newnew", s.mustRun("cat /app/held "+shared+"/held"))
 	require.True(t, isOutdated())
+
+	require.NoError(t, s.RenewApp(s.context()))
+	require.Equal(t, "new", s.eval(`require("fs").readFileSync(require("fs").openSync("`+shared+`/held"), "utf8")`))
+	require.False(t, s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[app.Web].Outdated, "it shares its predecessor's view, but none of its old files")
 }
 
 func TestWatchesOnReadOnlyFilesSurviveASleep(t *testing.T) {

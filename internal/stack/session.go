@@ -43,6 +43,7 @@ type session struct {
 	wakes    sessionWakes
 	answered atomic.Bool                   // a pass is done
 	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
+	yielder  atomic.Pointer[yielder]
 	disk     diskWatch
 	kernel   kernelWatch
 }

@@ -109,6 +109,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
+		w.GatherSkeleton(sp.changedPages() > image.LargePages)
 		heads, err := sp.writeHeads(ctx, w, sources[i])
 		if err == nil {
 			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], heads)
@@ -122,6 +123,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 			l.Version = patchedVersion
 		}
 	}
+	w.GatherSkeleton(false)
 	for i, path := range p.objects {
 		size, err := p.writeObject(ctx, w, &sources[len(p.spaces)+i], &memories[len(p.spaces)+i])
 		if err != nil {
@@ -132,6 +134,15 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	p.chooseWorkingSet(sources, memories, l.Spaces)
 	encoded, err := cbor.Marshal(l)
 	return image.Content{Layout: encoded, Memories: memories}, err
+}
+
+func (sp *spacePlan) changedPages() (pages uint64) {
+	for _, p := range sp.pieces {
+		if p.id == 0 {
+			pages += p.count()
+		}
+	}
+	return pages
 }
 
 func firstPages(ranges []pageRange, most uint64) []pageRange {
