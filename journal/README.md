@@ -44,6 +44,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a persisted one follows the release only until the app writes there. |
+| Memory | [after-a-boot](design/after-a-boot.md) | A stack that was renewed or booted ahead rests for a minute before it is saved, and its first working set is its idle work and a guess. Stands: yes. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [choosing-whole-loads](design/choosing-whole-loads.md) | A part is loaded whole only where that costs less than the faults that its earlier wakes had. Stands: yes. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
