@@ -39,6 +39,8 @@ The random part keeps a restore from giving one cluster's `acme` to another's.
 
 A wrong guess: that each handler's own look at the app would do. The table test found four routes that judged their input first, so it could not tell whether they would have refused. The owner is now checked before any handler, and again where the handler takes the stack.
 
+Another: `read` first got a status with four fields blanked. The next field that was added, the path of the request that woke the app, went straight through. It now gets only the fields that are named.
+
 ## What stays
 
 **The tenures of names** stay for the tokens that have no account. Such a token may be made before its app, covers it whoever deploys it, loses it at a destroy, and may then deploy the name again. That takes a counter for each name, and programs rely on it. Accounts do not use it.

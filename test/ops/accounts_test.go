@@ -282,6 +282,11 @@ func aReaderSeesNoSecret(t *testing.T, c *harness.Cluster) {
 	}
 	require.Contains(t, reader.Tidewell("ls"), "does not show")
 	require.NotContains(t, reader.Tidewell("status", "leaky", "--json")+reader.Tidewell("history", "leaky"), "sesame")
+
+	admin.Deploy("visited", serverFolder(t), "--no-start")
+	c.GetPatiently(c.Live(), "visited", "/reset/sesame")
+	require.Contains(t, admin.Tidewell("status", "visited", "--json"), "sesame")
+	require.NotContains(t, reader.Tidewell("status", "visited", "--json"), "sesame")
 	for _, denied := range [][]string{{"env", "list", "leaky"}, {"logs", "leaky"}, {"psql", "leaky", "-c", "select 1"}} {
 		require.Contains(t, reader.Refused(denied...), "it has the role read")
 	}

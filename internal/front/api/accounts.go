@@ -145,21 +145,3 @@ func (a *API) mendAccounts(ctx context.Context, out io.Writer) error {
 	}
 	return nil
 }
-
-const withheld = "the reason may hold the app's output, which the role read does not show"
-
-// withhold takes out of a status all text that an app or its settings can shape.
-func withhold(status *client.Status) {
-	withholdFailure(&status.App)
-	status.WokenBy, status.AwakeBecause, status.Calls = "", "", nil
-	for part, detail := range status.Details {
-		detail.Note = ""
-		status.Details[part] = detail
-	}
-}
-
-func withholdFailure(described *client.App) {
-	if described.Failure != "" {
-		described.Failure = withheld
-	}
-}

@@ -153,7 +153,7 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 			item.State, item.Replicas, item.Error = app.Unknown, a.names(entry.Replicas), "no replica answers"
 		}
 		if callerOf(r).isReader() {
-			withholdFailure(&item)
+			item = appForReader(item)
 		}
 		if state == "" || item.State == state {
 			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {

@@ -40,7 +40,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 		status.WokenBy, status.WokenByRequest = found.LastWake.Cause, found.WokenByRequest
 	}
 	if call.reader {
-		withhold(&status)
+		status = statusForReader(status)
 	}
 	return Answer(w, status, nil)
 }

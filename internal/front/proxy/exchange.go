@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/stack"
@@ -20,6 +21,7 @@ type exchange struct {
 	upload  time.Duration // of a held body, also before it began
 	stall   time.Duration // how long its answer may wait for a processor
 	name    string        // of the app
+	aimedAt app.ID        // the stack that its domain led to, if it has one
 	ask     stack.Ask
 	caller  upstream.Caller
 	seated  bool   // in the lobby

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"strconv"
@@ -63,7 +64,8 @@ func (p *Proxy) recordFailure(x *exchange, outcome Outcome) {
 	if p.opts.Requests == nil || outcome == Healthy || outcome == NoApp {
 		return
 	}
-	if home := p.opts.Router.Known(x.name); home != nil {
+	// The name may have a new owner, who must not read the requests of the last one's visitors.
+	if home := p.opts.Router.Known(x.name); home != nil && cmp.Or(x.aimedAt, x.ask.ID, home.ID) == home.ID {
 		r := x.line(outcome)
 		if outcome == Abandoned {
 			r.Status = requests.StatusAbandoned

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/user/client"
+)
+
+// The role read gets no text that an app, its settings or its visitors can shape. These name what it does get, so a new field is left out until it is added here.
+
+const withheld = "the reason may hold the app's output, which the role read does not show"
+
+func appForReader(a client.App) client.App {
+	shown := client.App{
+		Name: a.Name, State: a.State, Account: a.Account, Owner: a.Owner, HomeSilent: a.HomeSilent, Replicas: a.Replicas,
+		Version: a.Version, Full: a.Full, Forks: a.Forks, Outdated: a.Outdated, Error: a.Error,
+	}
+	if a.Failure != "" {
+		shown.Failure = withheld
+	}
+	return shown
+}
+
+func statusForReader(s client.Status) client.Status {
+	shown := client.Status{
+		App: appForReader(s.App), Parts: s.Parts, ID: s.ID, URL: s.URL, Epoch: s.Epoch, Level: s.Level, Awaited: s.Awaited, RolledBack: s.RolledBack,
+		OutdatedParts: s.OutdatedParts, Behind: s.Behind, Short: s.Short, Unconfirmed: s.Unconfirmed, WokenBy: s.WokenBy,
+		DiskUsedBytes: s.DiskUsedBytes, DiskLimitBytes: s.DiskLimitBytes, Archive: s.Archive, Origin: s.Origin, Off: s.Off,
+		Details: map[app.Part]host.PartStatus{}, Background: app.Background{NextWake: s.NextWake},
+	}
+	for part, d := range s.Details {
+		shown.Details[part] = host.PartStatus{State: d.State, Origin: d.Origin, Asked: d.Asked, Ready: d.Ready, Phases: d.Phases, BytesRead: d.BytesRead, Faults: d.Faults}
+	}
+	return shown
+}
