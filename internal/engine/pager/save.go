@@ -63,6 +63,7 @@ type source struct {
 	shown  []mapping // where it has the pages of old
 	// rewritten gets the pages that were written to and are as before. It is nil for an object, whose writes are not noted.
 	rewritten map[uint64]bool
+	census    *census // nil unless its working set is to be guessed
 }
 
 // store returns the block of a page that may have changed. One that was in the working set is likely to stay in it, and to change again.
@@ -88,7 +89,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, sp.census})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
@@ -108,6 +109,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
+		w.GatherSkeleton(sp.changedPages() > image.LargePages)
 		heads, err := sp.writeHeads(ctx, w, sources[i])
 		if err == nil {
 			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], heads)
@@ -121,6 +123,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 			l.Version = patchedVersion
 		}
 	}
+	w.GatherSkeleton(false)
 	for i, path := range p.objects {
 		size, err := p.writeObject(ctx, w, &sources[len(p.spaces)+i], &memories[len(p.spaces)+i])
 		if err != nil {
@@ -131,6 +134,15 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	p.chooseWorkingSet(sources, memories, l.Spaces)
 	encoded, err := cbor.Marshal(l)
 	return image.Content{Layout: encoded, Memories: memories}, err
+}
+
+func (sp *spacePlan) changedPages() (pages uint64) {
+	for _, p := range sp.pieces {
+		if p.id == 0 {
+			pages += p.count()
+		}
+	}
+	return pages
 }
 
 func firstPages(ranges []pageRange, most uint64) []pageRange {
@@ -158,6 +170,7 @@ func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piec
 		if isZero(content) {
 			return nil
 		}
+		src.census.note(page, content)
 		id := written[page]
 		if id == 0 {
 			id, err = src.store(w, page, content)
