@@ -79,6 +79,15 @@ func (d *postgresPart) observe(proc *process, a *activity) {
 	}
 }
 
+// beforeFreeze rehearses a session if no request has come since the boot. Or else the first would read the catalog from the volume, page by page.
+func (d *postgresPart) beforeFreeze(ctx context.Context) {
+	if proc := d.current(); proc != nil && proc.frozen == nil && proc.study != nil && proc.study.takeIdling() {
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		_ = proc.surveyInLull(ctx) // it only saves time
+	}
+}
+
 // flushAndFreeze comes once the other parts are frozen, so that no commit can follow the flush.
 func (d *postgresPart) flushAndFreeze(ctx context.Context, proc *process) error {
 	if d.mayHaveUnflushed(proc) {

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/proc"
 )
 
 func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
@@ -146,4 +148,32 @@ func TestAFirstWakeWithoutARequestBeforeItKnowsTheTimersAndTheRuntime(t *testing
 	require.Equal(t, answer, s.eval(lookUp))
 	require.Less(t, timers, int64(100))
 	require.Less(t, s.faults(app.Web)-timers, int64(10))
+}
+
+func TestADatabaseThatHadNoRequestWakesWithItsCatalogAndFillsBuffersAhead(t *testing.T) {
+	t.Parallel()
+	s := pagedStack(t)
+	run := func(db *pgx.Conn, query string) {
+		_, err := db.Exec(s.context(), query)
+		require.NoError(t, err)
+	}
+	run(s.database(), `CREATE TABLE notes (id bigserial PRIMARY KEY, body text NOT NULL DEFAULT '');
+		CREATE TABLE bulk AS SELECT repeat('x', 1000) FROM generate_series(1, 1400); INSERT INTO notes DEFAULT VALUES; ANALYZE`)
+	require.NoError(t, s.db.Restart(s.context(), "for the test"))
+	eventually(t, "the boot's marks are cleared", s.running()[app.DB].study.idledSinceClearing.Load)
+	s.sleep()
+
+	db := s.database()
+	reads := func() int {
+		counts, err := proc.Read(s.pids("postgres: app")[0], "io")
+		require.NoError(t, err)
+		return int(proc.Fields(counts).Number("syscr", 10))
+	}
+	before := reads()
+	run(db, "SELECT body FROM notes WHERE id = 1; INSERT INTO notes (body) VALUES ('b')")
+	require.Less(t, reads()-before, 20)
+
+	zeros := s.running()[app.DB].pager.Stats().ZeroFaults
+	run(db, "SELECT count(*) FROM bulk") // 400 pages
+	require.Less(t, s.running()[app.DB].pager.Stats().ZeroFaults-zeros, int64(100))
 }

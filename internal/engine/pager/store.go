@@ -186,4 +186,6 @@ type object struct {
 	file *os.File
 	// mu is read-locked from finding a page pending until it is marked as loaded.
 	mu sync.RWMutex
+
+	zeros zeroRun
 }

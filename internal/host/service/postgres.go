@@ -107,16 +107,6 @@ func probePostgres(conn net.Conn) error {
 	return err
 }
 
-// rehearsePostgres has a new backend plan and run a query, for which it reads much of the catalog.
-func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
-	const query = "SELECT count(*) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid WHERE c.relname = 'pg_am' AND a.attnum > 0"
-	refusal, err := logIn(conn, PostgresUser)
-	if err == nil && refusal == nil {
-		_, err = exchange(conn, &pgproto3.Query{String: query})
-	}
-	return []byte(postgresFarewell), err
-}
-
 // Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
 func Checkpoint(conn net.Conn) error { return runSession(conn, PostgresUser, "CHECKPOINT") }
 
