@@ -46,3 +46,20 @@ func (id ID) Account() AccountID {
 	_, account, _ := strings.Cut(rest, ".")
 	return AccountID(account)
 }
+
+// Suspension has a bit for each order that keeps a stack from running. Its values are stored.
+type Suspension uint8
+
+// The orders. Ending one leaves the other.
+const (
+	SuspendedAlone Suspension = 1 << iota
+	SuspendedWithAccount
+)
+
+// With returns s with that order in force, or not.
+func (s Suspension) With(order Suspension, inForce bool) Suspension {
+	if inForce {
+		return s | order
+	}
+	return s &^ order
+}

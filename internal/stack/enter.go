@@ -59,6 +59,8 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 		return nil, reply{Newer: newer}, nil
 	case !ask.isFor(state):
 		return nil, reply{}, ErrUnknownDomain
+	case ask.isBarredBy(state):
+		return nil, reply{}, ErrSuspended
 	case vouches(state, ask):
 		return nil, reply{}, ErrHealthy
 	}

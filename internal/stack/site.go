@@ -21,6 +21,8 @@ func (m *Manager) Site(ctx context.Context, ask Ask) (_ app.Release, isSite bool
 		return app.Release{}, true, ErrDestroyed
 	} else if err == nil && !ask.isFor(state) {
 		return app.Release{}, false, ErrUnknownDomain
+	} else if err == nil && state.Suspended != 0 {
+		return app.Release{}, true, ErrSuspended
 	}
 	release, _ := state.Release()
 	return release, release.Static != "", err

@@ -26,6 +26,7 @@ type Status struct {
 	Replicas      []peer.ID
 	Release       app.Release // zero before the first deploy
 	Origin        ledger.Origin
+	Suspended     app.Suspension
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
 	// Failure says why State is app.Failing.
@@ -90,7 +91,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
 	}
 	status.Release, _ = state.Release()
-	status.Origin = state.Origin
+	status.Origin, status.Suspended = state.Origin, state.Suspended
 	m.describeVolumes(state.State, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]

@@ -107,11 +107,15 @@ func everyRouteAnswersEachCallerAsItShould(t *testing.T, c *harness.Cluster) {
 		{"expired", expired.Token, nil, http.StatusUnauthorized},
 		{"admin of this app", made("here", "--role", "admin", "--app", "t*-app"), append(deploys, token.Destroy), http.StatusForbidden},
 		{"admin", admin.Token, append(deploys, token.Destroy, token.Administer), http.StatusForbidden},
+		{"suspended", admin.Token, []token.Action{token.Browse, token.View}, http.StatusForbidden},
 	}
 	routes := api.Routes()
 	routes[api.MetricsPattern] = token.Monitor
 	fill := strings.NewReplacer("{name}", "table-app", "{account}", "table", "{host}", "www.table-app.localhost")
 	for _, by := range callers {
+		if by.name == "suspended" {
+			c.Tidewell("suspend", "--account", "table")
+		}
 		for _, pattern := range slices.Sorted(maps.Keys(routes)) {
 			method, path, _ := strings.Cut(fill.Replace(pattern), " ")
 			request, err := http.NewRequestWithContext(c.Context(), method, "http://"+c.Nodes[1].API+strings.NewReplacer("{", "", "}", "").Replace(path), nil)
@@ -243,7 +247,7 @@ func eachReleaseIsUnderTheCeilings(t *testing.T, c *harness.Cluster) {
 	admin.Tidewell("rollback", "small")
 	require.EqualValues(t, 256<<20, current().Limits.MemoryBytes)
 	require.Contains(t, admin.Tidewell("accounts", "show"), "memory 256MiB, disk 20GiB")
-	require.Regexp(t, `small +1 of 20`, c.Tidewell("accounts", "list"))
+	require.Regexp(t, `small +active +1 of 20`, c.Tidewell("accounts", "list"))
 	require.Contains(t, c.Refused("accounts", "create", "small"), "another account has that name")
 }
 

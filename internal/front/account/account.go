@@ -21,8 +21,9 @@ const keyPrefix = "account/"
 
 // Errors that callers tell apart.
 var (
-	ErrExists  = errors.New("another account has that name")
-	ErrUnknown = errors.New("no such account")
+	ErrExists    = errors.New("another account has that name")
+	ErrUnknown   = errors.New("no such account")
+	ErrSuspended = errors.New("is suspended, and only the operator can resume it")
 )
 
 // Account is one customer.
@@ -32,6 +33,16 @@ type Account struct {
 	Ceilings Ceilings      `cbor:"3,keyasint"`
 	// Apps is sorted. It has each stack from before its first release, and may still have one that was destroyed.
 	Apps []app.ID `cbor:"4,keyasint,omitempty"`
+	// Suspended bars its tokens and new apps. Each app keeps its own copy of this, since a wake does not look here.
+	Suspended bool `cbor:"5,keyasint,omitempty"`
+}
+
+// CheckActive fails with ErrSuspended.
+func (a Account) CheckActive() error {
+	if a.Suspended {
+		return fmt.Errorf("the account %s %w", a.ID.Name(), ErrSuspended)
+	}
+	return nil
 }
 
 // New returns an account with the default ceilings.

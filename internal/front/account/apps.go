@@ -19,7 +19,7 @@ const (
 	findPatience = 3 * time.Second
 )
 
-// CheckRoom fails with ErrCeiling if the account can have no more apps. Only Admit decides.
+// CheckRoom fails with ErrCeiling or ErrSuspended if the account can have no more apps. Only Admit decides.
 func (s Store) CheckRoom(ctx context.Context, id app.AccountID) error {
 	a, err := s.Get(ctx, id)
 	if err != nil {
@@ -28,7 +28,7 @@ func (s Store) CheckRoom(ctx context.Context, id app.AccountID) error {
 	return s.makeRoom(ctx, &a)
 }
 
-// Admit counts a stack, which must have its name, among its account's. It fails with ErrCeiling if there is no place. It can be repeated.
+// Admit counts a stack, which must have its name, among its account's. It fails as CheckRoom does. It can be repeated.
 func (s Store) Admit(ctx context.Context, id app.ID) error {
 	return s.insert(ctx, id, func(a *Account) error { return s.makeRoom(ctx, a) })
 }
@@ -54,8 +54,8 @@ func (s Store) insert(ctx context.Context, id app.ID, first func(*Account) error
 
 // makeRoom drops the stacks that have lost their names, if the account is full.
 func (s Store) makeRoom(ctx context.Context, a *Account) error {
-	if len(a.Apps) < a.Ceilings.Apps {
-		return nil
+	if a.Suspended || len(a.Apps) < a.Ceilings.Apps {
+		return a.CheckActive()
 	}
 	named := s.Find(ctx, a.Apps)
 	if a.Apps = a.Apps[:0]; len(named) >= a.Ceilings.Apps {

@@ -44,6 +44,7 @@ type caller struct {
 	limited bool
 	token   string
 	grant   token.Grant
+	needs   token.Action
 	// owner is whose apps the call may act on. Only the cluster's own token may leave that open, with nil.
 	owner *app.AccountID
 }
@@ -88,7 +89,7 @@ func (a *API) authorized(needs token.Action, handler Handler) Handler {
 			defer done()
 			go func() {
 				for wait.For(ctx, recheckGap) {
-					if _, err := a.grantOf(ctx, c.token); err != nil {
+					if err := a.recheck(ctx, c); err != nil {
 						end(explain(err))
 					}
 				}
@@ -133,7 +134,7 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 		if named := r.PathValue("account"); named != "" && named != grant.Account.Name() || owner != nil && *owner != grant.Account {
 			return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; it is not of that account", grant.Name)
 		}
-		return caller{limited: true, token: given, grant: grant, owner: &grant.Account}, nil
+		return caller{limited: true, token: given, grant: grant, needs: needs, owner: &grant.Account}, a.checkInGoodStanding(r.Context(), grant, needs)
 	case needs == token.Operate:
 		return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; only the cluster's own token does", grant.Name)
 	default:
@@ -160,6 +161,13 @@ func (a *API) grantOf(ctx context.Context, given string) (token.Grant, error) {
 	return grant, err
 }
 
+func (a *API) recheck(ctx context.Context, c caller) error {
+	if _, err := a.grantOf(ctx, c.token); err != nil {
+		return err
+	}
+	return a.checkInGoodStanding(ctx, c.grant, c.needs)
+}
+
 // takeBody reads a call's body before anything is done. The token may have been revoked while that was held back.
 func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
 	control := http.NewResponseController(w)
@@ -173,17 +181,17 @@ func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
 	_ = control.SetReadDeadline(time.Time{})
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	if c := callerOf(r); c.limited {
-		_, err = a.grantOf(r.Context(), c.token)
+		err = a.recheck(r.Context(), c)
 	}
 	return err
 }
 
 // checkOwner tells the operator whose an app is, if it is not whose the call takes it for.
 func checkOwner(id app.ID, owner app.AccountID) error {
-	switch actual := id.Account(); {
-	case actual == owner:
+	switch actual := id.Account(); actual {
+	case owner:
 		return nil
-	case actual == "":
+	case "":
 		return failure(http.StatusConflict, "there is an app called %s, which belongs to no account; it was left as it is", id.Name())
 	default:
 		return failure(http.StatusConflict, "there is an app called %s, which belongs to the account %s; it was left as it is, and a deploy to it needs --account %[2]s", id.Name(), actual.Name())

@@ -20,6 +20,7 @@ func (a *API) accounts() account.Store { return account.Store{Directory: a.Clust
 func describeAccount(found account.Account) client.Account {
 	return client.Account{
 		Name: found.ID.Name(), ID: found.ID, Created: found.Created.UTC(), Apps: len(found.Apps), Ceilings: found.Ceilings, DomainProof: account.Proof(found.ID),
+		Suspended: found.Suspended,
 	}
 }
 

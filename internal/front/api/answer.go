@@ -50,9 +50,9 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell ls` lists the apps, and `tidewell deploy` makes one", err)
 	case is(account.ErrUnknown):
 		return failure(http.StatusNotFound, "%v; `tidewell accounts list` shows them", err)
-	case is(account.ErrCeiling, account.ErrUnproven):
+	case is(account.ErrCeiling, account.ErrSuspended, account.ErrUnproven):
 		return failure(http.StatusForbidden, "%v", err)
-	case is(account.ErrExists):
+	case is(account.ErrExists, stack.ErrSuspended):
 		return failure(http.StatusConflict, "%v", err)
 	case is(ledger.ErrNoPoint):
 		return failure(http.StatusNotFound, "%v; `tidewell history` lists them", err)

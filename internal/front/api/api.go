@@ -65,6 +65,7 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches
+	suspensions                      turns    // by stack, so that the last to record has read its account last
 	lastRoster                       atomic.Pointer[keptRoster]
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
@@ -113,6 +114,8 @@ func (a *API) addRoutes() {
 	a.Handle("POST /v1/accounts", token.Operate, a.createAccount)
 	a.Handle("GET /v1/accounts/{account}", token.Browse, a.showAccount)
 	a.Handle("PATCH /v1/accounts/{account}", token.Operate, a.changeAccount)
+	a.Handle("PUT /v1/accounts/{account}/suspension", token.Operate, a.suspendAccount)
+	a.Handle("DELETE /v1/accounts/{account}/suspension", token.Operate, a.suspendAccount)
 	a.Handle("GET /v1/accounts/{account}/apps", token.Browse, a.listApps)
 	a.Handle("GET /v1/accounts/{account}/tokens", token.Administer, a.listAccountTokens)
 	a.Handle("POST /v1/accounts/{account}/tokens", token.Administer, a.createAccountToken)
@@ -130,6 +133,8 @@ func (a *API) addRoutes() {
 	a.handleAtHome("GET /v1/apps/{name}", token.View, nil, a.status)
 	a.handleAtHome("DELETE /v1/apps/{name}", token.Destroy, a.noteIfDeleted, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", token.Change, nil, a.sleep)
+	a.handleAtHome("PUT /v1/apps/{name}/suspension", token.Operate, prepareSuspension, a.suspend)
+	a.handleAtHome("DELETE /v1/apps/{name}/suspension", token.Operate, prepareSuspension, a.suspend)
 	a.handleAtHome("POST /v1/apps/{name}/move", token.Change, nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", token.Inspect, nil, a.releases)
 	a.handleAtHome("POST /v1/apps/{name}/releases", token.Change, a.createForDeploy, a.deploy)

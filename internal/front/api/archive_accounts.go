@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/front/account"
 	"tidewell/internal/stack/archive"
+	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/bucket"
 	"tidewell/internal/user/client"
 )
@@ -68,6 +69,16 @@ func (a *API) restoreAccounts(ctx context.Context, roster archive.Roster) (displ
 		}
 	}
 	return displaced, nil
+}
+
+// suspendAsArchived comes before the stack's first release, so that it never serves.
+func (a *API) suspendAsArchived(ctx context.Context, id app.ID, archived app.Suspension) error {
+	if orders, err := a.followingAccount(ctx, id, archived); err != nil || orders == 0 {
+		return err
+	}
+	return verb.Suspend(ctx, a.Stacks, id, false, func(orders app.Suspension) (app.Suspension, error) {
+		return a.followingAccount(ctx, id, orders|archived)
+	})
 }
 
 func isRosterLost(err error) bool {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := a.checkLost(r.Context(), home.App, callerOf(r)); err != nil {
+	if err := cmp.Or(a.refuseSuspendedAnywhere(r, home.App), a.checkLost(r.Context(), home.App, callerOf(r))); err != nil {
 		return err
 	}
 	return Answer(w, struct{}{}, a.abandonApp(r.Context(), home.ID))

@@ -28,12 +28,12 @@ func (a *API) WatchExpiry(id app.ID) {
 		defer a.expiring.Delete(id)
 		ctx, due := a.Cluster.Context(), time.Unix(state.Origin.ExpiresUnix, 0)
 		for pause := firstExpiryPause; wait.For(ctx, min(max(time.Until(due), pause), longestExpiryPause)); {
-			_, err := a.Stacks.Peek(id)
+			now, err := a.Stacks.Peek(id)
 			if errors.Is(err, stack.ErrUnknown) {
 				if err = a.finishExpiry(ctx, id); err == nil {
 					return
 				}
-			} else if time.Now().Before(due) {
+			} else if time.Now().Before(due) || now.Suspended != 0 {
 				continue
 			} else {
 				err = a.expire(ctx, id, due)

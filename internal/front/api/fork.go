@@ -109,6 +109,8 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	parent, err := a.Stacks.Confirmed(ctx, order.Parent)
 	if err != nil {
 		return origin, first, err
+	} else if call.limited && parent.Suspended != 0 {
+		return origin, first, refuseSuspended(order.Parent, parent.Suspended)
 	}
 	origin = ledger.Origin{Parent: order.Parent, Depth: parent.Origin.Depth + 1}
 	if origin.Depth > maxForkDepth {

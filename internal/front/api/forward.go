@@ -74,6 +74,9 @@ type homeHandler func(http.ResponseWriter, stackCall) error
 func (a *API) handleAtHome(pattern string, needs token.Action, prepare func(*stackCall) error, serve homeHandler) {
 	handler := func(w http.ResponseWriter, call stackCall) error {
 		failpoint.Hit("api.at-home")
+		if err := a.refuseSuspendedAtHome(call, needs); err != nil {
+			return err
+		}
 		err := serve(w, call)
 		if errors.Is(err, stack.ErrUnknown) {
 			return &stack.Elsewhere{} // the replica has left since it was found

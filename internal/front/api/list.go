@@ -28,19 +28,20 @@ const (
 type summary struct {
 	from peer.ID // set by the asker
 
-	State    app.State `cbor:"1,keyasint"`
-	Failure  string    `cbor:"12,keyasint,omitempty"`
-	Owner    peer.ID   `cbor:"2,keyasint"`
-	Epoch    uint64    `cbor:"3,keyasint"`
-	Version  int       `cbor:"4,keyasint"`
-	Replicas []peer.ID `cbor:"5,keyasint"`
-	Full     []string  `cbor:"6,keyasint,omitempty"`
-	Outdated bool      `cbor:"7,keyasint,omitempty"`
+	State     app.State      `cbor:"1,keyasint"`
+	Suspended app.Suspension `cbor:"240,keyasint,omitempty"`
+	Failure   string         `cbor:"12,keyasint,omitempty"`
+	Owner     peer.ID        `cbor:"2,keyasint"`
+	Epoch     uint64         `cbor:"3,keyasint"`
+	Version   int            `cbor:"4,keyasint"`
+	Replicas  []peer.ID      `cbor:"5,keyasint"`
+	Full      []string       `cbor:"6,keyasint,omitempty"`
+	Outdated  bool           `cbor:"7,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
 	return summary{
-		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
+		State: s.State, Suspended: s.Suspended, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
 		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: s.Outdated,
 	}
 }

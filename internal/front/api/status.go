@@ -47,6 +47,7 @@ func (a *API) status(w http.ResponseWriter, call stackCall) error {
 
 func (a *API) describe(id app.ID, s summary) client.App {
 	described := client.App{Name: id.Name(), Account: id.Account().Name(), State: s.State, Failure: s.Failure, Version: s.Version, Replicas: a.names(s.Replicas), Full: s.Full, Outdated: s.Outdated}
+	described.Suspension = describeSuspension(s.Suspended)
 	described.HomeSilent, described.Forks = s.State == app.Unknown, a.forksOf(id)
 	if s.Owner != 0 {
 		described.Owner = a.Cluster.Members.Name(s.Owner)

@@ -63,7 +63,8 @@ func (r *Router) Locate(ctx context.Context, guess *Home, ask stack.Ask) (*Home,
 func Passing(err error) bool {
 	_, moved := errors.AsType[*stack.Elsewhere](err)
 	return moved || errors.Is(err, peer.ErrUnreachable) || errors.Is(err, stack.ErrUnknown) ||
-		errors.Is(err, stack.ErrUnavailable) && !errors.Is(err, pace.ErrBusy) && !errors.Is(err, stack.ErrForked) && !errors.Is(err, stack.ErrUnknownDomain)
+		errors.Is(err, stack.ErrUnavailable) && !errors.Is(err, pace.ErrBusy) && !errors.Is(err, stack.ErrForked) && !errors.Is(err, stack.ErrUnknownDomain) &&
+			!errors.Is(err, stack.ErrSuspended)
 }
 
 func (r *Router) remember(guess *Home, answer stack.Answer) *Home {

@@ -65,6 +65,8 @@ type link struct {
 	Nonce uint64 `cbor:"7,keyasint,omitempty" level:"6,optional"`
 	// Checked says that the release's files were compared with their digests.
 	Checked bool `cbor:"8,keyasint,omitempty" level:"6,optional"`
+	// Suspended is the stack's when the link was written.
+	Suspended app.Suspension `cbor:"9,keyasint,omitempty" level:"7,optional"`
 }
 
 func (l link) point() ledger.Point {

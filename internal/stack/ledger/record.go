@@ -43,6 +43,7 @@ const (
 	KindWatch
 	KindDomains
 	KindPoint
+	KindSuspend // from format.Seven on
 )
 
 // Record is one entry of a stack's log. All but an activation carry the epoch of
@@ -67,6 +68,8 @@ type Record struct {
 	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
 	// Domains is what a KindDomains sets.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
+	// Suspended is what a KindSuspend sets.
+	Suspended app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
 	// History is all that a KindPoint has. A seal may have it too.
 	History *Edit `cbor:"70,keyasint,omitempty" level:"5"`
 	// Rewind makes a seal one, and Release is then the next.
@@ -167,7 +170,7 @@ func Decode(b []byte) (Record, error) {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
-	if kind < KindActivate || kind > KindPoint || int(b[2]) >= len(storedParts) {
+	if kind < KindActivate || kind > KindSuspend || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
 	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}

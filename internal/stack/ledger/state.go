@@ -61,6 +61,9 @@ type State struct {
 	// Domains are host names that the directory gives to no other stack while they are here. Some of the stack's may be missing.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
 
+	// Suspended, unless zero, lets no part start. The stack can still be claimed, to move or to be resumed.
+	Suspended app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
+
 	// DurableCache says that the file on the cache's volume has every value that the cache has served.
 	// Without it, whatever is there is stale.
 	DurableCache bool `cbor:"51,keyasint,omitempty" level:"5"`
@@ -169,6 +172,8 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 		s.DurableCache = r.DurableCache
 	case KindDomains:
 		s.Domains = r.Domains
+	case KindSuspend:
+		s.Suspended = r.Suspended
 	case KindFire:
 		s.noteFired(r.DueUnix)
 	}

@@ -74,7 +74,7 @@ func (b *Booter) Note(ctx context.Context, id app.ID, state ledger.State) {
 // Covers reports whether a stack is of a kind that is booted ahead. One that only a tunnel or a command has had open is not.
 func Covers(state ledger.State) bool {
 	release, deployed := state.Release()
-	return deployed && release.Static == "" && !state.Destroyed && !state.Unstarted &&
+	return deployed && release.Static == "" && !state.Destroyed && state.Suspended == 0 && !state.Unstarted &&
 		(!release.Untried || slices.Contains(state.Used, app.Web))
 }
 

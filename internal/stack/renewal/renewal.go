@@ -95,7 +95,7 @@ func (r *renewer) survey(ctx context.Context) {
 			}
 		}
 		// Images of another kernel are left alone: a node that can run them may only be away.
-		outdated = outdated && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
+		outdated = outdated && state.Suspended == 0 && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed))
 		if r.Stacks.NoteOutdated(id, outdated); outdated {
 			found[id] = w
 		}

@@ -121,7 +121,9 @@ func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	s.persist(ctx, id, due, func(state ledger.State) bool { return slices.Contains(state.FiredUnix, due.Unix()) }, func(ctx context.Context) error {
+	s.persist(ctx, id, due, func(state ledger.State) bool {
+		return state.Suspended != 0 || slices.Contains(state.FiredUnix, due.Unix())
+	}, func(ctx context.Context) error {
 		return s.fireAtHome(ctx, firing{ID: id, DueUnix: due.Unix()})
 	})
 	if ctx.Err() != nil {

@@ -86,8 +86,8 @@ func (v *accountsListVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return printList(v.Format, accounts, []string{"NAME", "APPS", "EACH AT MOST", "CREATED"}, func(a client.Account) []string {
-		return []string{a.Name, describeApps(a), describeCeilings(a), a.Created.Format(time.DateTime)}
+	return printList(v.Format, accounts, []string{"NAME", "STATE", "APPS", "EACH AT MOST", "CREATED"}, func(a client.Account) []string {
+		return []string{a.Name, describeStanding(a), describeApps(a), describeCeilings(a), a.Created.Format(time.DateTime)}
 	})
 }
 
@@ -98,7 +98,7 @@ func printAccount(format jsonFlag, a client.Account, err error) error {
 		return printJSON(a)
 	}
 	return printTable([][]string{
-		{"name", a.Name}, {"created", a.Created.Format(time.DateTime)}, {"apps", describeApps(a)}, {"each at most", describeCeilings(a)},
+		{"name", a.Name}, {"state", describeStanding(a)}, {"created", a.Created.Format(time.DateTime)}, {"apps", describeApps(a)}, {"each at most", describeCeilings(a)},
 		{"proof of a domain", "a TXT record at _tidewell.DOMAIN with " + a.DomainProof},
 	})
 }

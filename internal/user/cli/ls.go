@@ -50,6 +50,9 @@ func warnOfGaps(lacks string) {
 }
 
 func warnings(a client.App) (all []string) {
+	if suspended := a.Suspension.String(); suspended != "" {
+		all = append(all, suspended)
+	}
 	if a.HomeSilent {
 		all = append(all, "its home does not answer, so this may be old")
 	}

@@ -19,11 +19,12 @@ const OwnerHeader, NoAccount = "Tidewell-Account", "none"
 
 // Account describes one account.
 type Account struct {
-	Name     string           `json:"name"`
-	ID       app.AccountID    `json:"id"`
-	Created  time.Time        `json:"created"`
-	Apps     int              `json:"apps"`
-	Ceilings account.Ceilings `json:"ceilings"`
+	Name      string           `json:"name"`
+	ID        app.AccountID    `json:"id"`
+	Created   time.Time        `json:"created"`
+	Apps      int              `json:"apps"`
+	Ceilings  account.Ceilings `json:"ceilings"`
+	Suspended bool             `json:"suspended"`
 	// DomainProof is the text of the TXT record, at _tidewell.DOMAIN, that lets it add a domain.
 	DomainProof string `json:"domain_proof"`
 }

@@ -22,7 +22,8 @@ type App struct {
 	Name  string    `json:"name"`
 	State app.State `json:"state"`
 	// Account is empty for an app of the operator's.
-	Account string `json:"account,omitempty"`
+	Account    string     `json:"account,omitempty"`
+	Suspension Suspension `json:"suspension,omitzero"`
 	// Failure says why State is "failing".
 	Failure string `json:"failure,omitempty"`
 	// Owner is the node that runs the app, or that last did.

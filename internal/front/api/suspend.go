@@ -1,0 +1,149 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/format"
+	"tidewell/internal/front/account"
+	"tidewell/internal/front/route"
+	"tidewell/internal/front/token"
+	"tidewell/internal/stack/verb"
+	"tidewell/internal/user/client"
+)
+
+const (
+	// followParameter has the call leave the app's own suspension as it is.
+	followParameter   = "follow_account"
+	suspensionsAtOnce = 8
+)
+
+func prepareSuspension(call *stackCall) error {
+	call.homeLevel = format.Seven
+	return nil
+}
+
+// suspend serves both PUT and DELETE. Either also has the app follow its account.
+func (a *API) suspend(w http.ResponseWriter, call stackCall) error {
+	ctx := call.Context()
+	unlock, err := a.suspensions.await(ctx, caller{token: string(call.id)}, 1)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	var orders app.Suspension
+	err = verb.Suspend(ctx, a.Stacks, call.id, a.Archiver != nil, func(before app.Suspension) (_ app.Suspension, err error) {
+		if orders = before; !call.URL.Query().Has(followParameter) {
+			orders = orders.With(app.SuspendedAlone, call.Method == http.MethodPut)
+		}
+		orders, err = a.followingAccount(ctx, call.id, orders)
+		return orders, err
+	})
+	return Answer(w, describeSuspension(orders), err)
+}
+
+func (a *API) followingAccount(ctx context.Context, id app.ID, orders app.Suspension) (app.Suspension, error) {
+	if id.Account() == "" {
+		return orders.With(app.SuspendedWithAccount, false), nil
+	}
+	owner, err := a.accounts().Get(ctx, id.Account())
+	if errors.Is(err, account.ErrUnknown) { // it is left to the operator
+		err = nil
+	}
+	return orders.With(app.SuspendedWithAccount, owner.Suspended), err
+}
+
+func describeSuspension(orders app.Suspension) client.Suspension {
+	return client.Suspension{Alone: orders&app.SuspendedAlone != 0, WithAccount: orders&app.SuspendedWithAccount != 0}
+}
+
+// suspendAccount serves both PUT and DELETE. The account's entry changes first, so no app joins its list unseen.
+func (a *API) suspendAccount(w http.ResponseWriter, r *http.Request) error {
+	owner, err := a.namedAccount(r)
+	if err == nil {
+		owner, err = a.accounts().Edit(r.Context(), owner.ID, func(edited *account.Account) error {
+			edited.Suspended = r.Method == http.MethodPut
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	failures := make([]error, len(owner.Apps))
+	var calls errgroup.Group
+	calls.SetLimit(suspensionsAtOnce)
+	for i, id := range owner.Apps {
+		calls.Go(func() error {
+			if err := a.haveFollow(r, id); err != nil && !errors.Is(err, route.ErrNoApp) {
+				failures[i] = fmt.Errorf("%s: %w", id.Name(), err)
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		return failure(http.StatusServiceUnavailable, "the account has changed, but %d of its %d apps have not followed, so repeat this:\n%v", len(failures), len(owner.Apps), errors.Join(failures...))
+	}
+	return Answer(w, describeAccount(owner), nil)
+}
+
+func (a *API) haveFollow(r *http.Request, id app.ID) error {
+	named, err := a.Router.Refresh(r.Context(), id.Name())
+	if err != nil || named.ID != id {
+		return err
+	}
+	ask, answer := r.Clone(r.Context()), heldAnswer{header: http.Header{}}
+	ask.URL = &url.URL{Path: "/v1/apps/" + id.Name() + "/suspension", RawQuery: followParameter}
+	err = a.takeHome(&answer, stackCall{Request: ask, id: id, named: named, homeLevel: format.Seven}, a.suspend)
+	if err == nil && answer.status != http.StatusOK {
+		refusal := failure(answer.status, "%s", answer.String())
+		_ = json.Unmarshal(answer.Bytes(), refusal) // or else the whole text stands
+		return refusal
+	}
+	return err
+}
+
+// checkInGoodStanding leaves the tokens of a suspended account only what shows them that it is.
+func (a *API) checkInGoodStanding(ctx context.Context, grant token.Grant, needs token.Action) error {
+	if grant.Account == "" || needs == token.View || needs == token.Browse {
+		return nil
+	}
+	owner, err := a.accounts().Get(ctx, grant.Account)
+	if err != nil {
+		return err
+	}
+	return owner.CheckActive()
+}
+
+func refuseSuspended(id app.ID, orders app.Suspension) error {
+	if orders == 0 {
+		return nil
+	}
+	return failure(http.StatusForbidden, "%s is suspended, and only the operator can resume it", id.Name())
+}
+
+// refuseSuspendedAtHome keeps a limited token from getting round a suspension, as by destroying the app and deploying it again.
+func (a *API) refuseSuspendedAtHome(call stackCall, needs token.Action) error {
+	if !call.limited || needs == token.View || needs == token.Inspect {
+		return nil
+	}
+	state, _ := a.Stacks.Peek(call.id) // the handler meets its error
+	return refuseSuspended(call.id, state.Suspended)
+}
+
+// refuseSuspendedAnywhere is that for a call which does not go to the app's home.
+func (a *API) refuseSuspendedAnywhere(r *http.Request, entry directory.App) error {
+	if !callerOf(r).limited {
+		return nil
+	}
+	return refuseSuspended(entry.ID, a.summaries(r.Context(), []directory.App{entry})[entry.ID].Suspended)
+}

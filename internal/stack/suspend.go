@@ -1,0 +1,24 @@
+package stack
+
+import (
+	"tidewell/internal/app"
+	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/ledger"
+)
+
+// ErrSuspended means that no part of the stack may start.
+var ErrSuspended = epoch.ErrSuspended
+
+// ToSuspend is the purpose of a visit that calls SetSuspension.
+const ToSuspend Purpose = "suspension"
+
+func (a Ask) isBarredBy(state ledger.State) bool { return state.Suspended != 0 && a.Wake != "" }
+
+// SetSuspension commits the orders that are in force. With any, no request is let in and no instance starts. It stops none that runs.
+func (v Visit) SetSuspension(orders app.Suspension) error {
+	record := ledger.Record{Kind: ledger.KindSuspend, Suspended: orders}
+	if err := v.user.Tenure().Accepts(record); err != nil {
+		return err
+	}
+	return v.user.Tenure().Commit(record)
+}
