@@ -26,6 +26,9 @@ const (
 	Rank   Guard = "rank"   // a short disk drops only automatic points
 	Upload Guard = "upload" // a point is called archived once it is uploaded
 
+	Owner      Guard = "owner"      // an account's token reaches only that account's apps
+	Suspension Guard = "suspension" // the apps of a suspended account follow it
+
 	Refusal  Guard = "refusal"  // a refusal is sent as soon as it is decided
 	Answer   Guard = "answer"   // a request that has failed is told so
 	Takeover Guard = "takeover" // a new home claims its stack without delay

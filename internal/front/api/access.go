@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/user/client"
@@ -204,7 +205,7 @@ func (c caller) mayUse(entry directory.App) error {
 	case !c.limited && c.owner == nil:
 	case !c.limited:
 		return checkOwner(entry.ID, *c.owner)
-	case entry.ID.Account() != c.grant.Account:
+	case entry.ID.Account() != c.grant.Account && !failpoint.Removed(failpoint.Owner):
 		return failure(http.StatusForbidden, "the token %s does not allow this; the app %s has another owner", c.grant.Name, name)
 	case c.grant.Account == "" && c.grant.Tenures[name] != entry.Tenure:
 		return failure(http.StatusForbidden, "the token %s does not allow this; it was made for another app called %s, so a new token is needed", c.grant.Name, name)

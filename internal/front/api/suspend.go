@@ -13,6 +13,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/route"
@@ -59,7 +60,7 @@ func (a *API) followingAccount(ctx context.Context, id app.ID, orders app.Suspen
 	if errors.Is(err, account.ErrUnknown) { // it is left to the operator
 		err = nil
 	}
-	return orders.With(app.SuspendedWithAccount, owner.Suspended), err
+	return orders.With(app.SuspendedWithAccount, owner.Suspended && !failpoint.Removed(failpoint.Suspension)), err
 }
 
 func describeSuspension(orders app.Suspension) client.Suspension {

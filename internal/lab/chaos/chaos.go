@@ -55,7 +55,7 @@ type Options struct {
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 	// Also is empty so that a seed's load stays what it was. Give all of them to a long run: see journal/design/checker-kinds.md.
-	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores."`
+	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts."`
 }
 
 // Extra is a load that a run has only if asked.
@@ -69,6 +69,7 @@ const (
 	Domains      Extra = "domains"      // are taken over the moment that they are free
 	Marks        Extra = "marks"        // are sought in the history
 	Restores     Extra = "restores"     // of the app that is rewound, from the nodes' archive
+	Accounts     Extra = "accounts"     // take turns with one name, and are suspended
 )
 
 func (o Options) has(extra Extra) bool { return slices.Contains(o.Also, extra) }
@@ -127,6 +128,7 @@ type driver struct {
 	web              *http.Client
 	lastID           atomic.Int64
 	rewinder         *rewinder // may be nil
+	customers        []customer
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
 	// missedFills counts the fills since the last that was answered.
@@ -241,6 +243,9 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			return err
 		})
 	}
+	if opts.has(Accounts) {
+		deploys.Go(func() error { return d.signUp(ctx) })
+	}
 	d.busy, d.resting, d.working = d.stacks[:opts.Stacks], d.stacks[opts.Stacks:visited], d.stacks[visited:]
 	header.Stacks, header.Working = d.names, d.names[visited:]
 	record.Add(history.Entry{Header: &header})
@@ -341,6 +346,9 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	if d.opts.has(Backups) {
 		start(func(random *rand.Rand) { d.rewinder.takeBackups(ctx, random) })
+	}
+	if d.opts.has(Accounts) {
+		start(func(random *rand.Rand) { d.passOwners(ctx, random) })
 	}
 	clients.Wait()
 }

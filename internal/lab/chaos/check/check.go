@@ -39,6 +39,8 @@ const (
 	CutVerbs     = "cut-verbs"
 	MarksKept    = "marks-kept"
 	Archive      = "archive"
+	Accounts     = "accounts"
+	Suspensions  = "suspensions"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -87,6 +89,8 @@ var promises = []struct {
 	{CutVerbs, false, checkCutVerbs},
 	{MarksKept, false, checkMarksKept},
 	{Archive, false, checkArchive},
+	{Accounts, false, checkAccounts},
+	{Suspensions, false, checkSuspensions},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},

@@ -153,7 +153,9 @@ const (
 	Unarchive     Verb = "restore-cluster"
 	Visit         Verb = "visit" // an app that one of those two has made
 	PrepareReboot Verb = "prepare-reboot"
-	Flood         Verb = "flood" // a stack with more requests than its app can answer
+	Flood         Verb = "flood"   // a stack with more requests than its app can answer
+	Own           Verb = "own"     // any step of an account's turn with a name
+	Suspend       Verb = "suspend" // an account
 )
 
 // Order is one use of a verb.
@@ -173,6 +175,18 @@ type Order struct {
 	Error    string   `json:"error,omitempty"`
 	// Cut says that the caller left on purpose. A repeat follows.
 	Cut bool `json:"cut,omitempty"`
+	// Reached is what the accounts could get at afterwards.
+	Reached []Reach `json:"reached,omitempty"`
+	// Visits counts the requests that followed a suspension, and Served those that an app answered.
+	Visits int `json:"visits,omitempty"`
+	Served int `json:"served,omitempty"`
+}
+
+// Reach is an app that an account got at, and the account for which that app was deployed.
+type Reach struct {
+	By      string `json:"by"`
+	Through string `json:"through"`
+	Owner   string `json:"owner"`
 }
 
 // Saved is what a backup holds: for each counter its value, and the rows of its writes.
