@@ -1,13 +1,14 @@
 package stack
 
 import (
+	"errors"
+
 	"tidewell/internal/app"
-	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
 )
 
 // ErrSuspended means that no part of the stack may start.
-var ErrSuspended = epoch.ErrSuspended
+var ErrSuspended = errors.New("the app is suspended, and only the operator can resume it")
 
 // ToSuspend is the purpose of a visit that calls SetSuspension.
 const ToSuspend Purpose = "suspension"

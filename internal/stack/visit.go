@@ -100,6 +100,9 @@ func (v Visit) Running() Instance { return v.user.Running() }
 
 // InstanceOn returns the stack's instance, starting it on the given release if there is none.
 func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, error) {
+	if v.State().Suspended != 0 {
+		return nil, ErrSuspended
+	}
 	instance, err := v.user.InstanceFor(ctx, release, false)
 	if v.user.ctx.Err() != nil { // afterwards, since the dismissal may have found no instance to keep guests out of
 		return nil, Unavailable(context.Cause(v.user.ctx))

@@ -2,14 +2,10 @@ package epoch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"tidewell/internal/app"
 )
-
-// ErrSuspended means that no part of the stack may start.
-var ErrSuspended = errors.New("the app is suspended, and only the operator can resume it")
 
 // deferredRelease was recorded without being tried. An instance that starts afterwards must
 // have it, also for a request that looked the release up before.
@@ -30,8 +26,6 @@ func (e *Epoch) Running() Instance {
 func (e *Epoch) InstanceFor(ctx context.Context, release app.Release, forApp bool) (_ Instance, err error) {
 	if instance := e.Running(); instance != nil {
 		return instance, nil
-	} else if e.State().Suspended != 0 {
-		return nil, ErrSuspended
 	}
 	var bundleDir string
 	if forApp {
