@@ -89,6 +89,7 @@ func TestASuspensionOutlastsAKillBeforeTheSleepAndTheLossOfTheCluster(t *testing
 	lost.Refused("suspend", "shop")
 	require.True(t, trap.Fired())
 	trap.Release()
+	lost.Eventually("the home is gone", func() bool { return !home.Running() })
 	requireSuspended(t, lost, "shop")
 	lost.Restart(home)
 	lost.Eventually("a repeat ends it", func() bool { return lost.Command("suspend", "shop").Run() == nil })
