@@ -44,6 +44,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a persisted one follows the release only until the app writes there. |
+| Memory | [after-a-boot](design/after-a-boot.md) | A stack that was renewed or booted ahead rests for a minute before it is saved, and its first working set is its idle work and a guess. Stands: yes. |
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [choosing-whole-loads](design/choosing-whole-loads.md) | A part is loaded whole only where that costs less than the faults that its earlier wakes had. Stands: yes. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
@@ -90,6 +91,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
+| Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [storm-roofline](design/storm-roofline.md) | What the disk, the cores and serial reads allow in each storm, and how near whole restores and windows came. Stands: yes. |
