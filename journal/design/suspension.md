@@ -18,5 +18,9 @@ Only the choices were built, so the other ways have no measurements.
 | The archive | A point follows the record, and its link has the bits | The roster would have to ask every stack |
 | What a visitor gets | 503, with `Retry-After: 60` | A 403 would be a new outcome beside "once or refused", and tells crawlers that the pages are gone |
 
+A first version looked for the suspension wherever an instance starts. A wake does that before its claim has a state to read, and every node crashed. Verbs are now refused where they ask for the instance, and requests before the claim and at their pass.
+
+**The checker** has a load for this and for [owners](accounts.md), `--also accounts`, with the planted faults `owner` and `suspension`. It caught both. Under kills, partitions and pauses, two runs had 197 reaches and 162 visits, and none was wrong. It has no `recover`, which `test/ops` covers.
+
 **What remains.** A customer's destroy or fork that is under way as the record commits still ends. `recover` from a copy that lacks the record ends the suspension, like any other of the last writes.
 An app without history gets no point for it, so its own suspension reaches the archive only with its next writes.

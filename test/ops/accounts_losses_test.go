@@ -119,4 +119,7 @@ func TestTheLastReleaseGivesAnAccountsTokensAndAppsToNobody(t *testing.T) {
 	})
 	_, err = c.API(current).CreateAccount(c.Context(), client.NewAccount{Name: "early"})
 	require.ErrorContains(t, err, "upgraded first")
+	c.Deploy("mixed", folder, "--node", current.Name)
+	_, err = c.API(current).SetSuspended(c.Context(), "mixed", true)
+	require.ErrorContains(t, err, "must run a newer Tidewell", "the old replica would go on serving it")
 }

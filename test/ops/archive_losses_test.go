@@ -34,7 +34,16 @@ func flipLastBit(t *testing.T, pattern ...string) {
 
 func TestAnArchiveOfTheLastReleaseRestoresAndARepeatUndoesNothing(t *testing.T) {
 	t.Parallel()
-	old, archive := startArchiving(t, harness.Options{Nodes: 1, Binary: harness.BinaryAt(t, "62b2aab3")})
+	for _, release := range []string{"62b2aab3", "53947997"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			restoreTwiceFrom(t, harness.BinaryAt(t, release))
+		})
+	}
+}
+
+func restoreTwiceFrom(t *testing.T, earlier string) {
+	old, archive := startArchiving(t, harness.Options{Nodes: 1, Binary: earlier})
 	old.Deploy("blog", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
 	token := old.Tidewell("tokens", "create", "ci", "--app", "shop")
 	old.Tidewell("domains", "add", "shop", "shop.example")
@@ -47,6 +56,7 @@ func TestAnArchiveOfTheLastReleaseRestoresAndARepeatUndoesNothing(t *testing.T) 
 	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive-key-file", keyFile(t, "right")}})
 	c.Tidewell("restore-cluster", "--from", archive)
 	require.Equal(t, "word-first word-second", wordsOf(c, "shop"))
+	require.Empty(t, c.Status("shop").Account)
 	limited := client.New(c.Live().API, token)
 	defer limited.Close()
 	_, err := limited.Status(c.Context(), "shop")

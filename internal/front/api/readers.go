@@ -12,7 +12,7 @@ const withheld = "the reason may hold the app's output, which the role read does
 
 func appForReader(a client.App) client.App {
 	shown := client.App{
-		Name: a.Name, State: a.State, Account: a.Account, Owner: a.Owner, HomeSilent: a.HomeSilent, Replicas: a.Replicas,
+		Name: a.Name, State: a.State, Account: a.Account, Suspension: a.Suspension, Owner: a.Owner, HomeSilent: a.HomeSilent, Replicas: a.Replicas,
 		Version: a.Version, Full: a.Full, Forks: a.Forks, Outdated: a.Outdated, Error: a.Error,
 	}
 	if a.Failure != "" {
