@@ -28,11 +28,6 @@ const (
 	suspensionsAtOnce = 8
 )
 
-func prepareSuspension(call *stackCall) error {
-	call.homeLevel = format.Seven
-	return nil
-}
-
 // suspend serves both PUT and DELETE. Either also has the app follow its account.
 func (a *API) suspend(w http.ResponseWriter, call stackCall) error {
 	ctx := call.Context()

@@ -21,6 +21,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/format"
+	"tidewell/internal/stack/usage"
 )
 
 const (
@@ -43,10 +44,11 @@ const (
 	KindWatch
 	KindDomains
 	KindPoint
-	KindSuspend // from format.Seven on
+	KindUsage // from format.Seven on, as are those below
+	KindSuspend
 )
 
-// Record is one entry of a stack's log. All but an activation carry the epoch of
+// Record is one entry of a stack's log. All but an activation and a KindUsage carry the epoch of
 // the owner that wrote them, and their place in its sequence.
 type Record struct {
 	Level format.Level `cbor:"-"`
@@ -76,6 +78,8 @@ type Record struct {
 	Rewind Rewind `cbor:"71,keyasint,omitzero" level:"5"`
 	// Origin makes a first release that of a fork.
 	Origin Origin `cbor:"80,keyasint,omitzero" level:"5"`
+	// Usage is all that a KindUsage has. A seal has its epoch's last.
+	Usage usage.Report `cbor:"154,keyasint,omitzero" level:"7,optional"`
 }
 
 // Rewind takes the volumes back to a point, and leaves the cache's file stale.
