@@ -40,6 +40,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
+| Data and ownership | [suspension](design/suspension.md) | It stands in the stack's own state, which a wake reads anyway, and it does not refuse claims. |
 | Data and ownership | [usage](design/usage.md) | An owner reports its epoch's total every 45 s and in its seal, and a replica reports what it saw outside any epoch. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
 | Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
