@@ -52,6 +52,20 @@ The first wake after a renewal and its rest, with 512 MB, once each on a busy ma
 | Redis's | 42 → 5 | 38 → 5 | 51 → 7 |
 | MB that the app read | 19 → 27 | 28 → 24 | 9 → 16 |
 
+**Not for parts that had requests.** Adding the guess to their surveys took a first wake of Node, Java and Ruby from 109, 69 and 70 faults to 42, 65 and 58, for twice the bytes in each of their first three wakes. It was left out.
+
+## PostgreSQL
+
+A trace of that first request showed 110 requests to the volume in a row, in 35 ms: a server that has just booted has no page of its catalog. Each read also took two faults, on a buffer that had never been used.
+
+| Change | Before | After |
+|---|---|---|
+| The first save rehearses a session. It reads the catalog's rows for the app's tables and the usual operators. Reads of a new session's first `SELECT` and `INSERT` | 44 | 5 |
+| Zeros in shared memory that faults take in order are filled ahead, doubling up to 32 pages. Faults in a scan of 200 new buffers | 425 | 30 |
+
+The reference request now makes 39 requests to the volume: the login's, its own rows, and the long statistics of one column. The second change serves any wake whose queries need new buffers, and at most doubles the pages that such a run takes.
+Planning a query on each of the app's tables would be exact, but the planner may run the app's own functions. Our first rehearsal ended early on an error that it ignores, so the test counts reads.
+
 **Cost.** The first wake installs up to 32 MB before the app runs, which took 17 to 22 ms on four shared cores, partly beside the claim. Trials shed what is not used over the next wakes. The image holds those pages twice, packed.
 
-**Tests.** `TestAStackRestsAfterABootWithoutAVisitor`, `TestAFirstWakeWithoutARequestBeforeItKnowsTheTimersAndTheRuntime` and `TestAGuessTakesTheStartOfEachStretchOfObjects`.
+**Tests.** `TestADatabaseThatHadNoRequestWakesWithItsCatalogAndFillsBuffersAhead`, `TestAStackRestsAfterABootWithoutAVisitor`, `TestAFirstWakeWithoutARequestBeforeItKnowsTheTimersAndTheRuntime` and `TestAGuessTakesTheStartOfEachStretchOfObjects`.

@@ -10,7 +10,7 @@ var bugs = []bug{
 	{"cluster/two_back_after_power_loss.py", "few-nodes-cannot-start.md", slow},
 	{"cluster/url_breaks_asyncpg.py", "../fixed/url-breaks-asyncpg.md", fixed},
 	{"images/known29_forks_killed.py", "forks-killed.md", racy},
-	{"images/large_mapping_is_read.py", "large-mapping-wakes-slowly.md", quick},
+	{"images/large_mapping_is_read.py", "large-mapping-wakes-slowly.md", fixed},
 	{"images/shared_memory_slow.py", "shared-memory-wakes-slowly.md", quick},
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", quick},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", racy},

@@ -1,4 +1,4 @@
-# An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted.
+# An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted.
 
 Status: partly fixed. Rank C9.
 
@@ -11,6 +11,7 @@ Found by a tester of the engine's fixes, a model. It came with [a fix](../fixed/
 **Fix.** A release's files are never replaced, so one of over 256 MB, mapped or open, is not read if its size and time are as saved. On a busy machine that wake took 0.07 to 0.15 s, against 0.73 to 0.97.
 Sparing only the mapping gained nothing: Python keeps the file open too, and that check read it.
 
-**What remains.** The machine's own files can be replaced, so they are still read. So are a container image's, which the engine cannot tell from those. Keeping the digests across a restart would mend both.
+**What remains.** The machine's own files can be replaced, so they are still read. So are a container image's, which the engine cannot tell from those. The digests of files of 16 MB or more now outlast a restart of the node.
+They do not outlast a reboot, since a system that is updated as an image may give new files the old numbers and times.
 
-**Test.** `TestOnlyALargeUnchangedFileOfAReleaseIsMappedUnread`. What remains is `images/large_mapping_is_read.py` in `test/known`, expected to fail. It counts the bytes that the node reads.
+**Test.** `TestOnlyALargeUnchangedFileOfAReleaseIsMappedUnread`. `images/large_mapping_is_read.py` in `test/known` counts the bytes that the node reads after a restart. None shows what remains.
