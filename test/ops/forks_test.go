@@ -34,7 +34,8 @@ func restoreMarks(path string, old []byte) error { return os.WriteFile(path, old
 
 // rollBack leaves the row "forgotten" only on a node that is down.
 func rollBack(t *testing.T, c *harness.Cluster, alsoForgotten func(), treatMarks func(path string, old []byte) error) (rolledBack, knowing, unaware *dev.Node) {
-	c.Deploy("hello", harness.NodeApp(t, nil))
+	earlier, _ := c.API(c.Live()).Status(c.Context(), "hello") // a test may have given it an owner
+	c.Deploy("hello", harness.NodeApp(t, nil), "--account="+earlier.Account)
 	c.SQL("hello", "CREATE TABLE notes AS SELECT 'base' AS v")
 	c.Sleep("hello")
 	rolledBack = c.Owner("hello")
