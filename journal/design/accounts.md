@@ -41,8 +41,28 @@ A wrong guess: that each handler's own look at the app would do. The table test 
 
 Another: `read` first got a status with four fields blanked. The next field that was added, the path of the request that woke the app, went straight through. It now gets only the fields that are named.
 
-## What stays
+## What a customer's listing costs
 
-**The tenures of names** stay for the tokens that have no account. Such a token may be made before its app, covers it whoever deploys it, loses it at a destroy, and may then deploy the name again. That takes a counter for each name, and programs rely on it. Accounts do not use it.
+It reads the token, the account, and one copy of each of its apps' entries, and then calls each node that has a replica once. Three nodes shared three cores of a busy machine; each figure is of 51 listings.
 
-**The roster** stays too. An account's app needs it only for its domains, its ceilings and its tokens, and to stay out once it is destroyed. It never decides whose an app is.
+| Measured | Own apps | Alone: median, longest | In the fleet |
+|---|---|---|---|
+| The reads of the directory, beside 40,000 names and 10,000 accounts (`TestACustomersListingDoesNotGrowWithTheFleet`) | 20 | 0.8, 2.4 ms | 0.6, 1.1 ms |
+| | 1,000 | 16, 22 ms | 13, 31 ms |
+| The whole call, beside 10,000 accounts without apps | 20 | 2.7, 6.4 ms | 3.2, 4.8 ms |
+
+The fleet's names had no stacks behind them, and no shard was at rest.
+
+## What was to go, and stays
+
+The plan was to delete the tenures of names and the roster, once each stack archived its own name, owner, domains and tombstone. Name and owner are now in the stack's folder. The rest was not built.
+
+**The tenures** are what a token without an account is. It may be made before its app, covers that whoever deploys it, loses it at a destroy, and may then deploy the name again. That takes a number for each name, and such tokens were to keep exactly their rights. Accounts use none, so tenures can go in a release that drops those tokens.
+
+**The roster** never decides whose an app is. What it still holds has no stack to write it:
+
+| What | Why not by the stack |
+|---|---|
+| Accounts and tokens | They belong to none |
+| A tombstone | A destroy deletes the replicas that would upload it, and `destroy --lost` has none. Either the verb [waits for the store](archive-retires-by-record.md), or some node reads the directory's notes, which is the roster's work |
+| Domains | A stack's list may lack some, and `recover` clears it. Two stacks' archives could also name one domain, with only clocks to say whose it was last |

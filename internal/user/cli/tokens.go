@@ -70,14 +70,14 @@ func (v *tokensListVerb) Run(ctx context.Context, api *client.Client) (err error
 	}
 	defer warnOfGaps(grants.Lacks)
 	return printList(v.Format, grants.Items, []string{"NAME", "APPS", "METRICS", "CREATED", "ROLE", "EXPIRES"}, func(g token.Grant) []string {
-		apps, expires := strings.Join(g.Apps, ","), ""
+		apps, expires := strings.Join(g.Apps, ","), "never"
 		if g.Account != "" {
 			apps = cmp.Or(strings.Join(g.Patterns, ","), "*")
 		}
 		if !g.Expires.IsZero() {
 			expires = g.Expires.UTC().Format(time.DateTime)
 		}
-		return []string{g.Name, apps, strconv.FormatBool(g.Metrics), g.Created.UTC().Format(time.DateTime), string(g.Role), expires}
+		return []string{g.Name, apps, strconv.FormatBool(g.Metrics), g.Created.UTC().Format(time.DateTime), cmp.Or(string(g.Role), "-"), expires}
 	})
 }
 
