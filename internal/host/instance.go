@@ -57,6 +57,7 @@ type Instance struct {
 	guests    *guest.List           // which rule out a freeze
 	thawed    chan struct{}         // not nil while frozen; closed by Thaw
 	traffic   traffic
+	unsettled time.Time // see mayYetSettle
 }
 
 // Start makes the instance of a stack for one epoch. It does not block, and

@@ -75,3 +75,27 @@ func TestSlowTriesDoNotUseUpTheTimeThatAStackHasToSettle(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, sealed.Parts[app.Web].HasProcess(), sealed.Parts[app.Web].Note)
 }
+
+func TestAPatientSaveStopsNoPartForAPassingStateUntilItsGraceIsOver(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Web = []string{"/bin/sh", "-c", `python3 -c "$0" & exec node server.js`, acceptOnASignal}
+	s.restart()
+	s.eval("kept.mark = 7")
+	eventually(t, "a connection waits", func() bool { return strings.Contains(s.logText(), "queued") })
+	save := func() (Sealed, error) {
+		require.NoError(t, s.Freeze(s.context()))
+		return s.Save(WithPatience(s.context()))
+	}
+	_, err := save()
+	require.ErrorContains(t, err, "waits to be accepted")
+	s.Thaw()
+	require.Equal(t, "7", s.eval("kept.mark"))
+
+	s.mu.Lock()
+	s.unsettled, s.traffic.lastServed = s.unsettled.Add(-settleGrace), time.Time{}
+	s.mu.Unlock()
+	sealed, err := save()
+	require.NoError(t, err)
+	require.Contains(t, sealed.Parts[app.Web].Note, "clean stop")
+}

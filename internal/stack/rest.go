@@ -2,7 +2,6 @@ package stack
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -50,11 +49,8 @@ func (v Visit) SleepOnceRested(ctx context.Context) {
 			return
 		case <-rested.C:
 		}
-		if v.HasAnswered() || v.InUse() {
-			return
-		}
-		if err := s.sleep(m.ctx, life.Order{}); err != nil && !errors.Is(err, ErrSleepCancelled) && m.ctx.Err() == nil {
-			m.Logger.Warn("stack could not be saved", "stack", s.ID, "error", err)
+		if !v.HasAnswered() && !v.InUse() {
+			_ = s.sleep(m.ctx, life.Order{Unasked: true}) // or else it sleeps when it is idle
 		}
 	}()
 	if m.restRoom.Acquire(ctx, bytes) == nil {

@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/host"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -95,6 +96,8 @@ func (s *session) clear(ctx context.Context, c life.Clear) error {
 func (s *session) save(ctx context.Context, save life.Save) error {
 	if save.Hurried { // requests are held in any case, and a stop has time for few tries
 		ctx = capture.WithFreezeTimer(ctx, wait.WithOwnTimeout)
+	} else if save.Unasked {
+		ctx = host.WithPatience(ctx)
 	}
 	err := s.Save(ctx, save.Stop, save.Hurried)
 	if err != nil && (save.Unasked || save.Hurried) && ctx.Err() == nil {

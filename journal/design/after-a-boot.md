@@ -69,3 +69,9 @@ Planning a query on each of the app's tables would be exact, but the planner may
 **Cost.** The first wake installs up to 32 MB before the app runs, which took 17 to 22 ms on four shared cores, partly beside the claim. Trials shed what is not used over the next wakes. The image holds those pages twice, packed.
 
 **Tests.** `TestADatabaseThatHadNoRequestWakesWithItsCatalogAndFillsBuffersAhead`, `TestAStackRestsAfterABootWithoutAVisitor`, `TestAFirstWakeWithoutARequestBeforeItKnowsTheTimersAndTheRuntime` and `TestAGuessTakesTheStartOfEachStretchOfObjects`.
+
+## A boot that only seems over
+
+On a starved machine one gunicorn was saved while its worker still loaded the heap. Its master listened, so the boot counted as done, and our own probe's connection waited to be accepted.
+After 3 s of tries the app was stopped cleanly, and its visitor waited 4.3 s for a boot. The rest covers most such boots. Beyond that, a sleep that nobody needs, by the idle timer or after a rest, now fails for a passing state and is tried again.
+Only one that has lasted a minute leads to a clean stop. `tidewell sleep`, a drain and a shortage of memory still wait 3 s. The test is `TestAPatientSaveStopsNoPartForAPassingStateUntilItsGraceIsOver`.

@@ -80,7 +80,7 @@ type (
 	Save struct {
 		effect
 		Task Task
-		// Stop is that of Order. Hurried says that visits wait meanwhile, and Unasked that no order does.
+		// Stop is that of Order. Hurried says that visits wait meanwhile, and Unasked that no order needs it.
 		Stop, Hurried, Unasked bool
 	}
 	// Thaw undoes whatever the last Save did.

@@ -34,6 +34,8 @@ type Order struct {
 	Force Force
 	// Stop ends the parts cleanly instead of capturing them.
 	Stop bool
+	// Unasked says that it may as well fail, as an idle sleep may: nobody needs the stack gone.
+	Unasked bool
 	// StopIfFull sets Stop for the next try, once the images have not fitted on the disk.
 	StopIfFull bool
 	// By, if set, is when the stack must be saved and copied.

@@ -80,8 +80,9 @@ func (l *Life) gotTurn(err error) {
 
 func (l *Life) save() {
 	stop := slices.ContainsFunc(l.orders, func(o *order) bool { return o.Stop })
+	unasked := l.epoch.sleep.unasked || !slices.ContainsFunc(l.orders, func(o *order) bool { return !o.Unasked }) && l.epoch.eviction == nil
 	l.moveTo(Saving)
-	l.emit(Save{Task: l.nextTask(), Stop: stop, Hurried: l.epoch.eviction != nil, Unasked: l.epoch.sleep.unasked})
+	l.emit(Save{Task: l.nextTask(), Stop: stop, Hurried: l.epoch.eviction != nil, Unasked: unasked})
 }
 
 func (l *Life) saved(err error) {
