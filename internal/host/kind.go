@@ -80,7 +80,6 @@ func (plain) afterWake(context.Context, *start, *rebuild)   {}
 func (plain) beforeBoot(context.Context, *start) error      { return nil }
 func (plain) noteFailure(error)                             {}
 func (plain) noteServing(*process)                          {}
-func (plain) beforeFreeze(context.Context)                  {}
 func (plain) afterSave(*process)                            {}
 func (plain) afterMainEnds(*process)                        {}
 func (plain) noteCrash(string)                              {}
