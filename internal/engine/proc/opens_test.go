@@ -28,3 +28,23 @@ func TestEveryFileCountsAsOpenedAfterTheQueueOverflows(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, all, opens.Among(all))
 }
+
+func TestAStatFileIsReportedOnlyOnce(t *testing.T) {
+	path := t.TempDir() + "/proc"
+	require.NoError(t, os.Mkdir(path, 0o755))
+	require.NoError(t, unix.Mount("tmpfs", path, "tmpfs", 0, ""))
+	defer func() { require.NoError(t, unix.Unmount(path, unix.MNT_DETACH)) }()
+	opens, all := WatchOpens(path), []string{"7", "8"}
+	defer opens.Close()
+	run := func(script string) error { return exec.Command("sh", "-ec", "cd "+path+"; "+script).Run() }
+	require.NoError(t, run("mkdir 7 8; : >7/stat"))
+	require.Equal(t, []string{"7"}, opens.Among(all))
+
+	watcher.reading.Lock()
+	err := run(": <7/stat; : >8/stat")
+	queuedBytes, _ := unix.IoctlGetInt(watcher.group, unix.TIOCINQ)
+	watcher.reading.Unlock()
+	require.NoError(t, err)
+	require.Equal(t, unix.FAN_EVENT_METADATA_LEN, queuedBytes)
+	require.Equal(t, all, opens.Among(all))
+}
