@@ -25,6 +25,7 @@ const (
 	Lease  Guard = "lease"  // an added domain is confirmed once no node goes by its last holder
 	Rank   Guard = "rank"   // a short disk drops only automatic points
 	Upload Guard = "upload" // a point is called archived once it is uploaded
+	Tally  Guard = "tally"  // a report of usage adds only what the last one lacked
 
 	Owner      Guard = "owner"      // an account's token reaches only that account's apps
 	Suspension Guard = "suspension" // the apps of a suspended account follow it

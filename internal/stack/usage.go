@@ -157,9 +157,9 @@ func (m *Manager) SettleBeforeLeaving(ctx context.Context, id app.ID) {
 	_ = m.Outbox.Settle(ctx, id)
 }
 
-// PeekUsage returns this replica's copy, with what the stack has used here since its last report. It asks nobody.
+// PeekUsage returns this node's copy for a stack that it holds, with what that has used here since its last report.
 func (m *Manager) PeekUsage(id app.ID) (_ Usage, isHome bool, _ error) {
-	state, err := m.Peek(id)
+	state, err := m.Ledgers.PeekUsage(m.Groups.MachineDir(directory.GroupID(id)))
 	if err == nil && state.Destroyed {
 		err = ErrDestroyed
 	}

@@ -14,6 +14,7 @@ Topic: Tests and measurements. Testers found losses and wrong answers that the c
 | `domains` | Takes a domain while it is being removed, or as its holder is destroyed | None | `names` | `lease` |
 | `marks` | Seeks the latest nine marks and ways back in the history | `short-disk` | `marks-kept` | `rank` |
 | `restores` | Restores the app under a new name as soon as `status` calls a point archived | Any | `archive` | `upload` |
+| `bills` | Is the only visitor of one more app, and compares its usage with the last and with its own count | Any | `usage` | `tally` |
 
 **Choice.** The loads are off unless named, so that the tests in CI keep their load and their time. `TestExtraLoadsKeepTheirPromises` and `TestExtraLoadsReportTheirRemovedGuards` run under `long`, and `scripts/check-promises` runs all six together.
 

@@ -339,6 +339,7 @@ A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB
 | `lease` | `names` |
 | `rank` | `marks-kept` |
 | `upload` | `archive` |
+| `tally` | `usage` |
 | `refusal`: each 503 comes a second later | `refusal-time` |
 | `takeover`: a new home waits 10 s | `takeover` |
 | `answer`: a failed request is told nothing | `outcomes` |

@@ -16,6 +16,7 @@ var extraKinds = []struct{ guard, flags, faults, promise string }{
 	{"lease", "--also domains --chores-every 1s", "restart", check.Names},
 	{"rank", "--also marks --rewind-every 4s --disk-gib 4 --hold 12s", "short-disk,full-disk", check.MarksKept},
 	{"upload", "--also restores --rewind-every 1s --calm 20s", "kill", check.Archive},
+	{"tally", "--also bills", "kill,partition,pause,restart,kill-all", check.Usage},
 	{"owner", "--also accounts,restores --rewind-every 20s --calm 20s", "kill,partition,pause", check.Accounts},
 	{"suspension", "--also accounts --calm 20s", "kill,partition", check.Suspensions},
 }

@@ -55,7 +55,7 @@ type Options struct {
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 	// Also is empty so that a seed's load stays what it was. Give all of them to a long run: see journal/design/checker-kinds.md.
-	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts."`
+	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts,bills" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts, bills."`
 }
 
 // Extra is a load that a run has only if asked.
@@ -68,6 +68,7 @@ const (
 	Cuts         Extra = "cuts"         // verbs are cut short, and then repeated
 	Domains      Extra = "domains"      // are taken over the moment that they are free
 	Marks        Extra = "marks"        // are sought in the history
+	Bills        Extra = "bills"        // of one more app are read
 	Restores     Extra = "restores"     // of the app that is rewound, from the nodes' archive
 	Accounts     Extra = "accounts"     // take turns with one name, and are suspended
 )
@@ -349,6 +350,9 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	if d.opts.has(Accounts) {
 		start(func(random *rand.Rand) { d.passOwners(ctx, random) })
+	}
+	if d.opts.has(Bills) {
+		start(func(random *rand.Rand) { d.readBills(ctx, random) })
 	}
 	clients.Wait()
 }

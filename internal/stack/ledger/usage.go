@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"path/filepath"
 
 	"tidewell/internal/format"
 	"tidewell/internal/stack/usage"
@@ -59,4 +60,29 @@ func ReportWithoutTenure(ctx context.Context, log *group.Handle, report usage.Re
 		_, _, err = log.LeadWith(ctx, encoded)
 	}
 	return err
+}
+
+// usageState is the fields of a State that usage is read from, under the same keys. Releases take most of the time to decode.
+type usageState struct {
+	Applied    uint64       `cbor:"1,keyasint"`
+	Epoch      uint64       `cbor:"3,keyasint"`
+	Open       bool         `cbor:"4,keyasint"`
+	DataBytes  int64        `cbor:"30,keyasint"`
+	DBBytes    int64        `cbor:"31,keyasint"`
+	Destroyed  bool         `cbor:"40,keyasint"`
+	Level      format.Level `cbor:"50,keyasint"`
+	CacheBytes int64        `cbor:"53,keyasint"`
+	Usage      usage.Book   `cbor:"154,keyasint"`
+}
+
+// PeekUsage is Peek for a walk over all replicas. The state may have only the fields of usageState.
+func (s *Set) PeekUsage(dir string) (Hint, error) {
+	var u usageState
+	if _, isLoaded := s.loaded.Load(dir); isLoaded || stateFormat.Load(filepath.Join(dir, stateFile), &u) != nil || u.Level > format.Current {
+		return s.Peek(dir)
+	}
+	return Hint{State{
+		Applied: u.Applied, Epoch: u.Epoch, Open: u.Open, Destroyed: u.Destroyed, Level: u.Level,
+		DataBytes: u.DataBytes, DBBytes: u.DBBytes, CacheBytes: u.CacheBytes, Usage: u.Usage,
+	}}, nil
 }

@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/format"
 	"tidewell/internal/stack/usage"
 )
@@ -50,4 +53,34 @@ func TestUsageIsFencedAndNeverCountedTwice(t *testing.T) {
 	site.Usage.Sender = usage.Sender{Outbox: 7, Number: 1}
 	assert.Equal(t, []Verdict{Accepted, Duplicate}, []Verdict{apply(site), apply(site)})
 	assert.EqualValues(t, 22, total())
+}
+
+func TestPeekUsageReadsTheStatesOwnKeys(t *testing.T) {
+	want := State{Applied: 1, Epoch: 2, Open: true, Destroyed: true, Level: format.Seven, DataBytes: 3, DBBytes: 4, CacheBytes: 5, Usage: usage.Book{UsedUnix: 6}}
+	stored, dir := want, t.TempDir()
+	stored.Revision = 9
+	require.NoError(t, writeState(dir, stateFile, stored))
+	got, err := new(Set).PeekUsage(dir)
+	require.NoError(t, err)
+	assert.Equal(t, want, got.State)
+}
+
+// The app has ten releases with twenty variables each, and has been busy for two years.
+func BenchmarkRankingAnOldApp(b *testing.B) {
+	s, now, dir := State{Level: format.Seven}, time.Now(), b.TempDir()
+	for version := range KeptReleases {
+		s.Releases = append(s.Releases, app.Release{Version: version + 1, Env: map[string]string{}})
+		for i := range 20 {
+			s.Releases[version].Env[fmt.Sprint("KEY_", i)] = strings.Repeat("v", 40)
+		}
+	}
+	for at := now.AddDate(-2, 0, 0); at.Before(now); at = at.Add(time.Hour) {
+		s.Usage.Epoch = usage.Amounts{}
+		s.Usage.Enter(usage.Report{Unix: at.Unix(), PeakMemoryBytes: 1 << 30, DiskBytes: 1 << 30, Amounts: usage.Amounts{3e5, 1e7, 1e8, 3, 1e3, 1, 1, 1e6, 1e7}})
+	}
+	require.NoError(b, writeState(dir, stateFile, s))
+	for b.Loop() {
+		hint, _ := new(Set).PeekUsage(dir)
+		hint.Usage.Total(usage.Window{Since: now.Add(-time.Hour)}, now)
+	}
 }

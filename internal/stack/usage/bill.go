@@ -37,6 +37,9 @@ type Window struct{ Since, Until time.Time }
 // within returns the rows that overlap the window, and the size of the volumes before them.
 func (b Book) within(w Window) (rows []row, diskBytes int64) {
 	rows = unpack(b.Rows)
+	for len(rows) > 1 && rows[1].hour*3600 <= w.Since.Unix() { // most are, and need no calendar
+		diskBytes, rows = rows[0].lastDiskBytes, rows[1:]
+	}
 	rows = slices.DeleteFunc(rows, func(r row) bool {
 		start, end := r.span.around(r.start())
 		if !end.After(w.Since) {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"tidewell/internal/failpoint"
 )
 
 // keptSenders is far more than the replicas that can restart while one of them repeats a report.
@@ -94,7 +96,9 @@ func joined(rows []row) (all []row) {
 func (b *Book) Enter(report Report) bool {
 	amounts, diskBytes := report.Amounts, report.DiskBytes
 	if from := report.Sender; from == (Sender{}) {
-		amounts = amounts.beyond(b.Epoch)
+		if !failpoint.Removed(failpoint.Tally) {
+			amounts = amounts.beyond(b.Epoch)
+		}
 		b.Epoch = b.Epoch.Plus(amounts)
 	} else if slices.ContainsFunc(b.Senders, func(s Sender) bool { return s.Outbox == from.Outbox && s.Number >= from.Number }) {
 		return false
@@ -137,7 +141,9 @@ func pack(rows []row) (packed []byte) {
 }
 
 // unpack stops at what pack cannot have written. Every copy of a Book has passed a checksum.
-func unpack(packed []byte) (rows []row) {
+func unpack(packed []byte) []row {
+	const usualRowBytes = 28
+	rows := make([]row, 0, len(packed)/usualRowBytes+1)
 	for len(packed) > 0 {
 		var n [5 + measures]int64
 		for i := range n {

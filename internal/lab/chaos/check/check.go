@@ -39,6 +39,7 @@ const (
 	CutVerbs     = "cut-verbs"
 	MarksKept    = "marks-kept"
 	Archive      = "archive"
+	Usage        = "usage"
 	Accounts     = "accounts"
 	Suspensions  = "suspensions"
 
@@ -91,6 +92,7 @@ var promises = []struct {
 	{Archive, false, checkArchive},
 	{Accounts, false, checkAccounts},
 	{Suspensions, false, checkSuspensions},
+	{Usage, false, checkUsage},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},

@@ -65,6 +65,7 @@ type Run struct {
 	Arrivals  []*Arrivals
 	Pressures []*Pressure
 	Looks     []*Look
+	Bills     []*Bill
 	Audits    map[string]*Audit
 	Replicas  map[string][]string // by stack, where they are known
 }
@@ -132,6 +133,8 @@ func (r *Run) add(e Entry) {
 		r.Looks = append(r.Looks, e.Look)
 	case e.Placed != nil:
 		r.Replicas[e.Placed.Stack] = append(r.Replicas[e.Placed.Stack], e.Placed.Replicas...)
+	case e.Bill != nil:
+		r.Bills = append(r.Bills, e.Bill)
 	case e.Audit != nil:
 		r.Audits[e.Audit.Stack] = e.Audit
 	}

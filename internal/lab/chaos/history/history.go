@@ -24,6 +24,7 @@ type Entry struct {
 	Step     *Step     `json:"step,omitempty"`
 	Placed   *Placed   `json:"placed,omitempty"`
 	Pressure *Pressure `json:"pressure,omitempty"`
+	Bill     *Bill     `json:"bill,omitempty"`
 	Look     *Look     `json:"look,omitempty"`
 }
 
