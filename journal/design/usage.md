@@ -22,6 +22,11 @@ Only the choices were built, so the other ways have no measurements.
 **Against the kernel.** Over three wakes on three homes, `TestUsageAgreesWithTheKernelAndTheClient` found 12.525 s of CPU where the cgroups had 12.540, and 130.70 MB where they had 130.73. Requests, wakes and bytes were exact.
 The missing 5 ms a sleep are most likely the kill after the seal, which no record can have. So a wake that uses under 0.25 s is more than 2% short.
 
+**At scale.** One node on three cores of a busy machine held 25,000 apps, nearly all only registered. `top` took 204 to 254 ms in nine runs, and `usage` 35 to 105 ms in six, each with the client's start. More did not fit on the disk.
+An app with ten releases and two busy years first took 136 µs to rank, of which the book's decoding was 3: the releases took 90, and the calendar most of the rest. With a decoder for the few fields, and no calendar for rows before the window, it takes 57 µs (`BenchmarkRankingAnOldApp`).
+
+**An awake request,** through another node than its home, went from 275 allocations in the three nodes to 278, with the request log. Reads and writes stayed at 20.0, and CPU within the noise: 432 to 456 µs before, 421 to 455 after, in four rounds of 20,000.
+
 **A wrong guess.** The first test required that a rewind and a fork leave every figure as it was. Both boot the app, and a rewind first wakes the cache to count its jobs. That is real use, and counts.
 
 **Limits.** Memory is a line between samples, so a spike between two is missed. After a rewind, the disk's size is that from before until the next report. A clock that is years ahead folds the rows early, and loses no total.

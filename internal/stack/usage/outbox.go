@@ -16,6 +16,9 @@ import (
 // PostTime bounds one try to get a report into a log.
 const PostTime = 5 * time.Second
 
+// longestRetryGap keeps the stacks that have lost their quorums from holding elections all the time.
+const longestRetryGap = 2 * time.Minute
+
 // Outbox holds what this node has counted for stacks outside their epochs, until their logs have it. A stack with nothing there costs nothing.
 type Outbox struct {
 	ctx  context.Context
@@ -34,6 +37,7 @@ type pending struct {
 	// Guarded by Outbox.mu:
 	fresh    Amounts
 	usedUnix int64
+	retryGap time.Duration
 	sent     *Report // which may or may not have committed, and so is sent again as it is
 }
 
@@ -59,12 +63,14 @@ func (o *Outbox) Add(id app.ID, more Amounts) {
 func (o *Outbox) settleWhenDue(id app.ID, p *pending) {
 	ctx, cancel := context.WithTimeout(o.ctx, PostTime)
 	defer cancel()
-	gap := ReportGap
-	if o.Settle(ctx, id) != nil {
-		gap = PostTime
-	}
+	err := o.Settle(ctx, id)
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	gap := ReportGap
+	if err != nil {
+		gap = min(max(2*p.retryGap, PostTime), longestRetryGap)
+		p.retryGap = gap
+	}
 	if o.waiting[id] == p && o.ctx.Err() == nil {
 		p.timer.Reset(gap)
 	}
@@ -111,7 +117,7 @@ func (o *Outbox) next(p *pending) (_ *Report, isRepeat bool) {
 func (o *Outbox) posted(id app.ID, p *pending) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if p.sent = nil; p.fresh == (Amounts{}) && o.waiting[id] == p {
+	if p.sent, p.retryGap = nil, 0; p.fresh == (Amounts{}) && o.waiting[id] == p {
 		p.timer.Stop()
 		delete(o.waiting, id)
 	}
