@@ -36,6 +36,7 @@ type Config struct {
 
 	Remove        []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
 	RepairAfter   time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced. A wide outage is waited out for a day."`
+	DemoteAfter   time.Duration `default:"5m" help:"How long a node may be down before it loses its votes, where it is not replaced yet. The other two replicas can then reboot without it."`
 	RenewWithin   time.Duration `default:"24h" help:"How soon after a package update every stack runs the new files. 0 leaves them on the old ones."`
 	ShutdownGrace time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 

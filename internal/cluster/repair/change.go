@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/wait"
@@ -45,6 +46,9 @@ func (r *Repairer) run(id group.ID, j job) (err error) {
 	members := j.members
 	if j.seek {
 		return r.seekMembers(ctx, id, members)
+	}
+	if j.outlive {
+		return r.outlive(ctx, id, members, j.Fresh)
 	}
 	if _, isStack := directory.StackOf(id); isStack && r.MakeWay != nil && !r.Members.Self().Draining {
 		r.MakeWay(ctx, string(id))
@@ -170,6 +174,7 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 		return group.Members{}, fmt.Errorf("replace member: %w", err)
 	}
 	if req.Change.KeepsPlace {
+		failpoint.Hit("repair.demoted")
 		if err := g.Enrol(ctx, req.Change.Old); err != nil {
 			return group.Members{}, err
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Reserve *statefile.Reserve
 	// After is how long a node may be down; zero means DefaultAfter.
 	After time.Duration
+	// DemoteAfter is how long it may keep its votes, where it is not replaced; zero means DefaultAfter.
+	DemoteAfter time.Duration
 	// Tick is the time between looks for work, and scales all other pacing.
 	Tick   time.Duration
 	Logger *slog.Logger
@@ -158,6 +160,7 @@ type outcome struct {
 // Start begins repairing.
 func Start(opts Options) *Repairer {
 	opts.After, opts.Tick = cmp.Or(opts.After, DefaultAfter), cmp.Or(opts.Tick, time.Second)
+	opts.DemoteAfter = cmp.Or(opts.DemoteAfter, DefaultAfter)
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	r := &Repairer{
 		Options: opts, self: opts.Members.Peers.Self(),

@@ -109,5 +109,7 @@ func (c *Cluster) Heal() {
 	c.Notef("all heals")
 	c.shape(false, func(_, _ peer.ID) bool { return false })
 	c.healDisks()
-	c.startAll()
+	if c.startAll(); c.Deposits { // the first have waited for the rest
+		c.startAll()
+	}
 }

@@ -44,7 +44,11 @@ func rollBack(w *sim.World, mayFork bool) int {
 	f.Node(1).Start()
 	f.Node(3).Start()
 	f.goOnWithout(2, 3, 5)
+	f.meetAndAudit()
+	return len(f.acknowledged)
+}
 
+func (f *forkRun) meetAndAudit() {
 	f.Heal()
 	if f.dice.Chance(0.5) {
 		f.Torment(10*time.Second, "")
@@ -60,7 +64,6 @@ func rollBack(w *sim.World, mayFork bool) int {
 	members, _ := writer.Groups.Members(f.id)
 	f.audit(members.Voters)
 	f.expectDormancy()
-	return len(f.acknowledged)
 }
 
 type forkRun struct {

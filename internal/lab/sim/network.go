@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,8 +82,11 @@ func (c *Cluster) CutLink(a, b peer.ID) {
 }
 
 // CutOff leaves one node unable to hear or reach any other, and all else well.
-func (c *Cluster) CutOff(node peer.ID) {
-	c.shape(false, func(from, to peer.ID) bool { return from == node || to == node })
+func (c *Cluster) CutOff(node peer.ID) { c.CutOffAll(node) }
+
+// CutOffAll is CutOff for several.
+func (c *Cluster) CutOffAll(nodes ...peer.ID) {
+	c.shape(false, func(from, to peer.ID) bool { return slices.Contains(nodes, from) || slices.Contains(nodes, to) })
 }
 
 // Severed reports whether either direction between two nodes is cut.

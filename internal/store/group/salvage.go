@@ -39,6 +39,15 @@ type Detacher interface {
 	Detach()
 }
 
+// salvageKind says why a replica gets a new log.
+type salvageKind int
+
+const (
+	afterLoss  salvageKind = iota
+	asAnother              // group, which is also after a loss
+	keepingAll             // so no index is skipped, and the machine drops nothing
+)
+
 // Salvage makes this replica the whole truth of a stranded group, and so may lose records that
 // were acknowledged. The caller vouches that the nodes which are gone never vote again, that the others
 // which it names have forsaken their replicas, and that no whole one is ahead of this.
@@ -48,7 +57,7 @@ func (h *Host) Salvage(id ID, gone func(peer.ID) bool, partner peer.ID, forsaken
 	if s == nil {
 		return fmt.Errorf("salvage group %s: %w", id, ErrUnknown)
 	}
-	return annotate("salvage group "+string(id), s.awaitJob(func() error { return s.salvage(gone, forsaken, h.pairWith(partner)) }))
+	return annotate("salvage group "+string(id), s.awaitJob(func() error { return s.salvage(gone, forsaken, h.pairWith(partner), afterLoss) }))
 }
 
 func (h *Host) pairWith(partner peer.ID) []peer.ID {
@@ -66,7 +75,7 @@ func logFrom(base wal.Position, voters []peer.ID) wal.Contents {
 }
 
 // salvage is a job. Until the log is replaced the group is still stranded, so it can be repeated after a crash.
-func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) error {
+func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID, kind salvageKind) error {
 	if err := s.readStatus(); err != nil {
 		return err
 	}
@@ -83,7 +92,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 		return ErrNotStranded
 	}
 	s.halt(errors.New("replica is being salvaged"))
-	old, fresh, err := s.salvageFolder(s.path(""), voters, false)
+	old, fresh, err := s.salvageFolder(s.path(""), voters, kind)
 	s.mu.Lock()
 	if s.stored = nil; err == nil {
 		s.lastMembers = fresh.Members
@@ -96,19 +105,25 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID) erro
 }
 
 // salvageFolder gives a replica that is not loaded a new log, which follows all of its old one.
-func (s *slot) salvageFolder(dir string, voters []peer.ID, detach bool) (old, fresh wal.Contents, _ error) {
+func (s *slot) salvageFolder(dir string, voters []peer.ID, kind salvageKind) (old, fresh wal.Contents, _ error) {
 	log, old, err := wal.Open(s.host.opts.FS, dir)
 	if err != nil {
 		return old, fresh, err
 	}
 	defer log.Close()
 	base := wal.Position{Term: old.Term + salvageLeap, Index: old.Last().Index + salvageLeap}
+	if kind == keepingAll {
+		if err := s.checkHasAll(old); err != nil {
+			return old, fresh, err
+		}
+		base = wal.Position{Term: old.Term + 1, Index: old.Last().Index + 1} // a Salvage elsewhere overrules it
+	}
 	fresh = logFrom(base, voters)
 	fresh.History = old.Reigns().Then(wal.Reign{Term: base.Term, First: old.Last().Index + 1})
 	if err := fresh.Validate(); err != nil {
 		return old, fresh, err
 	}
-	if fresh.LastRecord, err = s.salvageMachine(filepath.Join(dir, machineName), old, base.Index, detach); err != nil {
+	if fresh.LastRecord, err = s.salvageMachine(filepath.Join(dir, machineName), old, base.Index, kind); err != nil {
 		return old, fresh, err
 	}
 	return old, fresh, log.Rewrite(fresh, true)
@@ -116,7 +131,7 @@ func (s *slot) salvageFolder(dir string, voters []peer.ID, detach bool) (old, fr
 
 // salvageMachine applies the whole log, and returns the last record's index. What this replica
 // does not know to be committed may well have been acknowledged.
-func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64, detach bool) (_ uint64, err error) {
+func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64, kind salvageKind) (_ uint64, err error) {
 	machine, err := s.host.opts.Open(s.id, dir)
 	if err != nil {
 		return 0, fmt.Errorf("open machine: %w", err)
@@ -132,10 +147,10 @@ func (s *slot) salvageMachine(dir string, log wal.Contents, nextIndex uint64, de
 			}
 		}
 	}
-	if salvager, ok := machine.(Salvager); ok {
+	if salvager, ok := machine.(Salvager); ok && kind != keepingAll {
 		salvager.Salvage(nextIndex)
 	}
-	if detacher, ok := machine.(Detacher); ok && detach {
+	if detacher, ok := machine.(Detacher); ok && kind == asAnother {
 		detacher.Detach()
 	}
 	return machine.Applied(), annotate("checkpoint", machine.Checkpoint())

@@ -1,0 +1,169 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/lab/sim"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/grouptest"
+)
+
+func newListRun(w *sim.World, deposits bool) *run {
+	return newRun(w, "list", sim.Config{Size: 5, Deposits: deposits, Open: func(p *sim.Process, _ group.ID, dir string) (group.Machine, error) {
+		return grouptest.OpenList(p.FS, dir)
+	}})
+}
+
+// change does one of repair's steps, as the leader.
+func (r *run) change(p caller, old, fresh peer.ID, keepsPlace bool) error {
+	return r.withGroup(p, 5*time.Second, func(ctx context.Context, g *group.Handle) error {
+		err := g.Lead(ctx)
+		if p.Yield(); err == nil && old != 0 && fresh == 0 && len(g.Members().Voters) != 3 {
+			return group.ErrUnknown
+		}
+		if err == nil {
+			err = g.Replace(ctx, old, fresh)
+		}
+		if p.Yield(); err == nil && keepsPlace {
+			err = g.Enrol(ctx, old)
+		}
+		return err
+	})
+}
+
+// demoteOrPromote goes between three voters and two with a learner, whoever is up.
+func (r *run) demoteOrPromote(p caller) {
+	members, err := p.Groups.Members(r.id)
+	p.Yield()
+	for _, id := range firstVoters {
+		if err == nil && !slices.Contains(members.Voters, id) {
+			_ = r.change(p, 0, id, false)
+			return
+		}
+	}
+	_ = r.change(p, sim.Pick(p.Dice, firstVoters), 0, true)
+}
+
+// TestADepositServesOnce puts node 1 back to the disk that it stopped with, after it has run again,
+// while node 2, which knows better, is away. The later run has reached as few witnesses as it may.
+func TestADepositServesOnce(t *testing.T) {
+	scenario{seeds: 24, run: func(_ *testing.T, w *sim.World) int {
+		f := &forkRun{run: newListRun(w, true), dice: w.Dice("fork")}
+		defer f.stop()
+		for range 10 {
+			f.append(1)
+		}
+		var restore func()
+		if f.dice.Chance(0.3) { // the run between then knows of no receipt
+			restore = f.Node(1).SnapshotDisk()
+			f.Node(1).Stop(false)
+			stopped := f.Node(1).SnapshotDisk()
+			restore()
+			restore = stopped
+		} else {
+			f.Node(1).Stop(false)
+			restore = f.Node(1).SnapshotDisk()
+			sim.Pick(f.dice, []func(...*sim.Node){sim.Kill, sim.LosePower})(f.Node(1))
+		}
+		f.CutOff(3)
+		if f.dice.Chance(0.5) {
+			f.CutOffAll(3, 5)
+		}
+		f.Node(1).Start()
+		f.goOnWithout(3, 2, 4)
+		sim.LosePower(f.Node(1))
+		restore()
+		f.CutOff(2)
+		f.Node(1).Start()
+		f.goOnWithout(2, 3, 5)
+		f.meetAndAudit()
+		return len(f.acknowledged)
+	}}.check(t)
+}
+
+// TestRebootsAndDemotions has them meet all other faults, and old disks of node 1.
+func TestRebootsAndDemotions(t *testing.T) {
+	scenario{seeds: 12, run: func(_ *testing.T, w *sim.World) int {
+		l := logRun{history: newHistory(w), run: newListRun(w, true)}
+		defer l.stop()
+		for i := range 3 {
+			l.client(fmt.Sprint("writer", i), func(p caller) { l.write(p, p.IntN(20)) })
+		}
+		l.client("reader", l.readRepeatedly)
+		l.client("repair", l.demoteOrPromote)
+		dice := w.Dice("reboots")
+		var disks []func()
+		for end := time.Now().Add(stormTime); time.Now().Before(end) && !l.Failed(); l.Sleep(dice.Between(0, time.Second)) {
+			n := l.Node(sim.Pick(dice, firstVoters))
+			n.Stop(dice.Chance(0.2))
+			if n.ID == 1 {
+				if disks = append(disks, n.SnapshotDisk()); dice.Chance(0.3) {
+					sim.Pick(dice, disks)()
+				}
+			}
+			if dice.Chance(0.7) {
+				sim.LosePower(n)
+			}
+			if dice.Chance(0.4) {
+				l.Torment(dice.Between(0, 3*time.Second), "")
+			}
+			if n.Start(); dice.Chance(0.5) {
+				l.Heal()
+			}
+		}
+		l.settle(func(p caller) bool { return l.write(p, 0) })
+		l.expectDormancy()
+		return l.count()
+	}}.check(t)
+}
+
+// TestOutliving loses one voter for good while voters are demoted and promoted. Nothing that was acknowledged may go with it.
+func TestOutliving(t *testing.T) {
+	scenario{seeds: 16, run: func(_ *testing.T, w *sim.World) int {
+		l := logRun{history: newHistory(w), run: newListRun(w, false)}
+		defer l.stop()
+		for i := range 3 {
+			l.client(fmt.Sprint("writer", i), func(p caller) { l.write(p, p.IntN(20)) })
+		}
+		l.client("reader", l.readRepeatedly)
+		lost := sim.Pick(w.Dice("lost"), firstVoters)
+		l.client("repair", func(p caller) {
+			if len(l.Remaining()) == len(l.Nodes) {
+				l.demoteOrPromote(p)
+			}
+		})
+		l.Torment(stormTime/2, "")
+		l.Node(lost).Destroy()
+		var refused bool
+		outlive := func(p caller) {
+			members, _ := p.Groups.Members(l.id)
+			if p.Yield(); len(members.Voters) == 2 && slices.Contains(members.Voters, lost) && slices.Contains(members.Voters, p.ID) {
+				err := p.Groups.Outlive(l.id, 1+2+3-lost-p.ID)
+				p.Yield()
+				l.Notef("node %d outlives %d: %v", p.ID, lost, err)
+				refused = err != nil
+			} else if len(members.Leaving) > 0 {
+				refused = true
+			}
+		}
+		l.client("heir", outlive)
+		l.Torment(stormTime/2, "")
+		// In the middle of a change of members it takes `recover`, as it does for any move.
+		midChange := func() bool {
+			return slices.ContainsFunc(l.Remaining(), func(n *sim.Node) bool {
+				log, err := n.StoredLog(l.id)
+				return err == nil && (log.Members.Joint() || refused && log.HasPendingChange())
+			})
+		}
+		l.settle(func(p caller) bool {
+			outlive(p)
+			return l.write(p, 0) || midChange()
+		})
+		return l.count()
+	}}.check(t)
+}
