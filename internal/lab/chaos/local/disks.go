@@ -178,17 +178,7 @@ func (s *strike) loseDisk(kind history.Kind, change func() error) error {
 	if err := s.rejoin(s.takeDown(kind, change, s.victim)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), healPatience)
-	defer cancel()
-	for {
-		err := s.repaired(ctx)
-		if err == nil {
-			return nil
-		}
-		if !wait.For(ctx, 200*time.Millisecond) {
-			return fmt.Errorf("wait for repair: %w", err)
-		}
-	}
+	return s.await("repair", s.repaired)
 }
 
 // repaired reports a replica that is on no present node.

@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-transaction, overload, restart-next, reboot, zone-loss, zone-restart."`
+	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-transaction, overload, restart-next, reboot, kill-in-reboot, reboot-beside-dead, demote, zone-loss, zone-restart."`
 	IOPS      []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold      time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm      time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -86,6 +86,9 @@ var faults = map[string]func(*strike) error{
 	"zone-restart":   func(s *strike) error { return s.takeDown(history.Restart, func() error { return nil }, s.zone()...) },
 
 	"kill-in-transaction": (*strike).killInTransaction,
+	"kill-in-reboot":      (*strike).killInReboot,
+	"reboot-beside-dead":  (*strike).rebootBesideDead,
+	"demote":              (*strike).demote,
 }
 
 // needZones are the faults that a cluster with fewer than three zones cannot have.
@@ -107,6 +110,12 @@ func (o Options) allows(kind string) error {
 	}
 	if o.Zones < 3 && slices.Contains(needZones, kind) {
 		return fmt.Errorf("%s needs zones: give --zones 3", kind)
+	}
+	if kind == "reboot-beside-dead" && (o.Nodes < 5 || o.UpgradeFrom != "") {
+		return fmt.Errorf("%s needs five nodes of this release", kind)
+	}
+	if kind == "demote" && !slices.ContainsFunc(o.NodeFlag, func(flag string) bool { return strings.HasPrefix(flag, "--demote-after") }) {
+		return fmt.Errorf("%s needs a short delay: give --node-flag=--demote-after=1s", kind)
 	}
 	return nil
 }

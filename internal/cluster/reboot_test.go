@@ -1,0 +1,128 @@
+package cluster_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/group"
+)
+
+func (n *node) stopInOrder() {
+	require.NoError(n.t, n.Stop())
+	n.Cluster = nil
+}
+
+func (n *node) awaitLearner(id group.ID, learner peer.ID) {
+	n.t.Helper()
+	eventually(n.t, func(c *assert.CollectT) {
+		members, _ := n.Groups.Members(id)
+		require.Equal(c, []peer.ID{learner}, members.Learners)
+	})
+}
+
+func TestMarksThatWereDepositedOutlastOneRebootOnly(t *testing.T) {
+	nodes := newNodes(t, 5)
+	pinReplicas(nodes)
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	nodes[0].write(a.ID, "before")
+	requireOnly(nodes, a)
+	dead, n := nodes[2].id(), nodes[0]
+	nodes[2].stop()
+	n.stopInOrder()
+	n.switchOff()
+	require.NoError(t, os.Link(n.cfg.Dir+"/groups/.receipt", n.cfg.Dir+"/old"))
+	start(n)
+	nodes[1].write(a.ID, "beside the dead")
+
+	n.switchOff()
+	require.NoError(t, os.Rename(n.cfg.Dir+"/old", n.cfg.Dir+"/groups/.receipt"))
+	start(n)
+	eventually(t, func(c *assert.CollectT) {
+		awaited, _, _ := n.Groups.Awaited(t.Context(), directory.GroupID(a.ID))
+		require.Equal(c, []peer.ID{dead}, awaited)
+	})
+}
+
+func TestADemotedVoterIsNotWaitedForAndVotesAgainOnItsReturn(t *testing.T) {
+	nodes := newNodes(t, 3)
+	for _, n := range nodes {
+		n.cfg.DemoteAfter = time.Second
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	absent := nodes[2].id()
+	nodes[2].stop()
+	for _, id := range nodes[0].Groups.List() {
+		nodes[0].awaitLearner(id, absent)
+		nodes[1].awaitLearner(id, absent)
+	}
+	nodes[0].awaitRisks(repair.Risks{Short: 1})
+	nodes[0].switchOff()
+	start(nodes[0])
+	nodes[1].write(a.ID, "beside the dead")
+
+	start(nodes[2])
+	requireOnly(nodes, a)
+	nodes[2].requireHas(a.ID, "beside the dead")
+}
+
+func TestADemotedVoterStandsInForOneThatIsRemoved(t *testing.T) {
+	nodes := newNodes(t, 3)
+	for _, n := range nodes {
+		n.cfg.DemoteAfter = time.Second
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	removed, absent := nodes[1].id(), nodes[2].id()
+	nodes[2].stop()
+	for _, id := range nodes[0].Groups.List() {
+		nodes[0].awaitLearner(id, absent)
+	}
+	nodes[1].write(a.ID, "on two disks")
+	nodes[1].stop()
+	start(nodes[2])
+	require.NoError(t, nodes[0].Members.Remove(removed))
+
+	nodes[2].requireHas(a.ID, "on two disks")
+	eventually(t, func(c *assert.CollectT) {
+		listed, err := nodes[2].Directory.Lookup(t.Context(), "shop")
+		require.NoError(c, err)
+		require.ElementsMatch(c, []peer.ID{nodes[0].id(), absent}, listed.Replicas)
+		lost, err := nodes[0].Directory.MayHaveLost(t.Context())
+		require.NoError(c, err)
+		require.False(c, lost)
+	})
+}
+
+func TestADemotedVoterInAnOutageIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {
+	nodes := newZones(t, "abcabc")
+	for _, n := range nodes {
+		n.cfg.DemoteAfter = n.cfg.RepairAfter
+	}
+	start(nodes...)
+	shop := deployOn("shop", nodes[:3]...)
+	awaitShardsInEveryZone(nodes)
+	requireOnly(nodes, shop)
+	lost, id := nodes[0].id(), directory.GroupID(shop.ID)
+	nodes[0].stop()
+	nodes[3].stop()
+	nodes[1].awaitLearner(id, lost)
+	require.Never(t, func() bool {
+		members, _ := nodes[1].Groups.Members(id)
+		return len(members.Voters) != 2 || !slices.Equal(members.Learners, []peer.ID{lost})
+	}, 3*time.Second, 50*time.Millisecond)
+
+	require.NoError(t, nodes[1].drain(lost, nil))
+	requireOnly([]*node{nodes[1], nodes[2], nodes[4], nodes[5]}, shop)
+}

@@ -1,0 +1,103 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidewell/internal/lab/chaos"
+	"tidewell/internal/lab/chaos/history"
+	"tidewell/internal/user/client"
+	"tidewell/internal/wait"
+)
+
+// healTime outlasts the takeover's limit, so that the checker sees a stack which waits for a dead node.
+const healTime = 15 * time.Second
+
+func atOnce() error { return nil }
+
+// beside returns a strike on another node, while the victim is away.
+func (s *strike) beside() *strike {
+	second := *s
+	second.victim, second.others, second.second, second.depth = s.others[0], s.others[1:], nil, 1
+	return &second
+}
+
+// rebootBesideDead reboots a node in good order while the victim is dead.
+func (s *strike) rebootBesideDead() error {
+	s.sudden = true
+	return s.takeDown(history.Kill, func() error {
+		wait.For(s.ctx, chaos.Between(s.random, 0, s.hold))
+		b := s.beside()
+		defer wait.For(s.ctx, healTime)
+		return b.takeDown(history.Restart, b.beforeReboot(b.victim), b.victim)
+	}, s.victim)
+}
+
+// killInReboot ends a node as it deposits its marks, or soon after, and again as it redeems them.
+func (s *strike) killInReboot() error {
+	const stopTime, startTime = 2 * time.Second, time.Second
+	n, reboot := s.victim, s.beforeReboot(s.victim)
+	return s.during(history.Kill, "in a reboot", []*node{n}, func() error {
+		n.Signal(syscall.SIGTERM)
+		select {
+		case <-n.Exited():
+		case <-time.After(chaos.Between(s.random, 0, stopTime)):
+			n.Kill()
+		}
+		if err := errors.Join(reboot(), n.Start()); err != nil {
+			return err
+		}
+		time.Sleep(chaos.Between(s.random, 0, startTime))
+		n.Kill()
+		return errors.Join(reboot(), n.Start())
+	})
+}
+
+// demote keeps the victim away until it has lost its votes, and then crashes another machine. That one is also killed around the demotion, and around the promotion.
+func (s *strike) demote() error {
+	const noticeTime = 12 * time.Second
+	s.sudden = true
+	b := s.beside()
+	err := s.takeDown(history.Kill, func() error {
+		wait.For(s.ctx, chaos.Between(s.random, 0, noticeTime))
+		if err := errors.Join(b.takeDown(history.Kill, atOnce, b.victim), s.await("the demotion", s.hasNoVotes)); err != nil {
+			return err
+		}
+		defer wait.For(s.ctx, healTime)
+		return b.takeDown(history.Kill, b.beforeReboot(b.victim), b.victim)
+	}, s.victim)
+	if err != nil {
+		return err
+	}
+	time.Sleep(chaos.Between(s.random, 0, time.Second))
+	return errors.Join(s.rejoin(b.takeDown(history.Kill, atOnce, b.victim)), s.await("the promotion", s.repaired))
+}
+
+func (s *strike) hasNoVotes(ctx context.Context) error {
+	api := client.New(s.others[1].API, s.dev.Token)
+	defer api.Close()
+	apps, err := api.Apps(ctx, client.AppQuery{})
+	if i := slices.IndexFunc(apps, func(a client.App) bool { return slices.Contains(a.Replicas, s.victim.Name) }); i >= 0 {
+		return fmt.Errorf("%s has its replicas on %v", apps[i].Name, apps[i].Replicas)
+	}
+	return err
+}
+
+// await returns once done has no objection.
+func (s *strike) await(what string, done func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), healPatience)
+	defer cancel()
+	for {
+		err := done(ctx)
+		if err == nil {
+			return nil
+		}
+		if !wait.For(ctx, 200*time.Millisecond) {
+			return fmt.Errorf("wait for %s: %w", what, err)
+		}
+	}
+}
