@@ -5,6 +5,7 @@ package sim_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,38 +14,54 @@ import (
 	"tidewell/internal/lab/sim"
 )
 
-// TestAYearOfDoubleFaults weighs each pair of absences by how often it befalls one of 400,000 stacks. Every policy meets the same draws.
+// TestAYearOfDoubleFaults compares the policies. With -seeds 12 it takes some minutes.
 func TestAYearOfDoubleFaults(t *testing.T) {
-	const stacks, orderedPairs, year = 400_000, 6, 8760 * time.Hour
-	absences, draws := []absence{restart, reboot, crash, rack, death, partition, zoneOff, zoneCut}, max(*seedCount, 4)
+	var mu sync.Mutex
 	hours := map[policy]float64{}
+	t.Cleanup(func() {
+		for p, cost := range hours {
+			assert.LessOrEqual(t, hours[shipped], cost*1.1, "%+v", p)
+		}
+	})
 	for _, deposits := range []bool{false, true} {
 		for _, demoteAfter := range []time.Duration{0, 5 * time.Second, time.Minute, shipped.demoteAfter} {
-			p, dice, costly := policy{deposits, demoteAfter}, sim.Dice{Rand: rand.New(rand.NewPCG(*firstSeed, 0))}, ""
-			for _, first := range absences {
-				for _, second := range absences {
-					if second.orderly && (first.orderly || first.wide) || first.wide && second.wide { // no roll goes on then
-						continue
-					}
-					var sum float64
-					for i := range draws {
-						f := doubleFault{first: first, second: second, firstTakes: dice.Between(first.shortest, first.most), secondTakes: dice.Between(second.shortest, second.most)}
-						exposed := f.firstTakes + 2*promotedAfter
-						if !first.wide {
-							exposed = min(exposed, replacedAfter+time.Minute)
-						}
-						f.gap = (time.Duration(i)*exposed + dice.Between(0, exposed)) / time.Duration(draws)
-						sum += stacks * orderedPairs * first.perYear * second.perYear * exposed.Hours() / year.Hours() * f.play(t, p, dice.Uint64()).Hours() / float64(draws)
-					}
-					if hours[p] += sum; sum >= 30 {
-						costly += fmt.Sprintf(" %s,%s=%.0f", first.name, second.name, sum)
-					}
-				}
-			}
-			t.Logf("deposits %-5v demotion %-4v: %5.0f stack-hours;%s", deposits, demoteAfter, hours[p], costly)
+			t.Run(fmt.Sprintf("deposits=%v,demotion=%v", deposits, demoteAfter), func(t *testing.T) {
+				t.Parallel()
+				p := policy{deposits, demoteAfter}
+				cost := yearsOutage(t, p)
+				mu.Lock()
+				defer mu.Unlock()
+				hours[p] = cost
+			})
 		}
 	}
-	for p, cost := range hours {
-		assert.LessOrEqual(t, hours[shipped], cost*1.1, "%+v", p)
+}
+
+// yearsOutage weighs each pair of absences by how often it befalls one of 400,000 stacks. Every policy meets the same draws.
+func yearsOutage(t *testing.T, p policy) (stackHours float64) {
+	const stacks, orderedPairs, year = 400_000, 6, 8760 * time.Hour
+	absences, draws := []absence{restart, reboot, crash, rack, death, partition, zoneOff, zoneCut}, max(*seedCount, 4)
+	dice, costly := sim.Dice{Rand: rand.New(rand.NewPCG(*firstSeed, 0))}, ""
+	for _, first := range absences {
+		for _, second := range absences {
+			if second.orderly && (first.orderly || first.wide) || first.wide && second.wide { // no roll goes on then
+				continue
+			}
+			var sum float64
+			for i := range draws {
+				f := doubleFault{first: first, second: second, firstTakes: dice.Between(first.shortest, first.most), secondTakes: dice.Between(second.shortest, second.most)}
+				exposed := f.firstTakes + 2*promotedAfter
+				if !first.wide {
+					exposed = min(exposed, replacedAfter+time.Minute)
+				}
+				f.gap = (time.Duration(i)*exposed + dice.Between(0, exposed)) / time.Duration(draws)
+				sum += stacks * orderedPairs * first.perYear * second.perYear * exposed.Hours() / year.Hours() * f.play(t, p, dice.Uint64()).Hours() / float64(draws)
+			}
+			if stackHours += sum; sum >= 20 {
+				costly += fmt.Sprintf(" %s,%s=%.0f", first.name, second.name, sum)
+			}
+		}
 	}
+	t.Logf("%.0f stack-hours:%s", stackHours, costly)
+	return stackHours
 }

@@ -151,7 +151,11 @@ func (e *episode) outage(f doubleFault) time.Duration {
 			e.Failf("%s and then %s never heals", f.first.name, f.second.name)
 			return 0
 		}
-		e.Sleep(min(2*time.Second+time.Since(last)/20, time.Minute, max(0, next-time.Since(began))))
+		pause := 2*time.Second + time.Since(last)/20
+		if secondBack != nil && time.Since(last) > time.Minute { // only the next event can help
+			pause = time.Hour
+		}
+		e.Sleep(min(pause, max(0, next-time.Since(began))))
 	}
 }
 
