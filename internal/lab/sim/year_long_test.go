@@ -44,7 +44,7 @@ func yearsOutage(t *testing.T, p policy) (stackHours float64) {
 	dice, costly := sim.Dice{Rand: rand.New(rand.NewPCG(*firstSeed, 0))}, ""
 	for _, first := range absences {
 		for _, second := range absences {
-			if second.orderly && (first.orderly || first.wide) || first.wide && second.wide { // no roll goes on then
+			if second.orderly && (first.orderly || first.wide) || first.wide && second.wide || first == death && second == death { // no roll goes on then, and no policy saves the last
 				continue
 			}
 			var sum float64
