@@ -23,7 +23,7 @@ type Config struct {
 	Zone      string `help:"Failure domain above the machine."`
 	Domain    string `default:"localhost" help:"Apps are served at NAME.DOMAIN."`
 
-	KeyFile   string `type:"path" help:"File with the cluster key. Default: DIR/key, which a node that founds a cluster makes."`
+	KeyFile   string `type:"path" help:"File with the cluster key. Default: DIR/key, which a node that founds a cluster makes. While the key is changed, the new one is beside it in FILE.next."`
 	TokenFile string `type:"path" help:"File with the API token. Default: one derived from the key, written to DIR/token."`
 
 	// Archive lets apps outlive the cluster. It is off because it needs a store and a key. Turn it on wherever data matters: see journal/design/archive.md.

@@ -8,6 +8,7 @@ type notes struct {
 	calls    *[]app.Call // replaced, never changed
 	outdated bool        // see NoteOutdated
 	expected bool        // its images have been read early in this sleep
+	prepared uint64      // the epoch that was saved for a reboot
 }
 
 func (m *Manager) notesOn(id app.ID) notes {

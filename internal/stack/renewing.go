@@ -16,6 +16,16 @@ func (m *Manager) ExpectReboot(stop bool) {
 // ExpectsReboot reports whether ExpectReboot was called.
 func (m *Manager) ExpectsReboot() bool { return m.rebooting.Load() }
 
+// NoteSavedForReboot records that the seal of that epoch keeps the cache's keys.
+func (m *Manager) NoteSavedForReboot(id app.ID, epoch uint64) {
+	m.note(id, func(n *notes) { n.prepared = epoch })
+}
+
+// WasSavedForReboot reports whether that was recorded.
+func (m *Manager) WasSavedForReboot(id app.ID, epoch uint64) bool {
+	return m.notesOn(id).prepared == epoch
+}
+
 // LeaveImages wakes the parts that sleep, since only one that runs can stop.
 func LeaveImages(ctx context.Context, instance Instance) error {
 	return epoch.LeaveImages(ctx, instance)

@@ -69,9 +69,12 @@ func (t *Transport) deliverEarly(h hello, offered []string) {
 			sealed = append(sealed, piece...)
 		}
 	}
-	if message, err := t.keys.early.Open(nil, nil, sealed, []byte(h.String())); err == nil {
-		channel, payload, _ := strings.Cut(string(message), "\x00")
-		t.deliver(h.from, channel, []byte(payload))
+	for _, k := range t.keys {
+		if message, err := k.early.Open(nil, nil, sealed, []byte(h.String())); err == nil {
+			channel, payload, _ := strings.Cut(string(message), "\x00")
+			t.deliver(h.from, channel, []byte(payload))
+			return
+		}
 	}
 }
 

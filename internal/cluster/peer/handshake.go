@@ -91,9 +91,9 @@ func (t *Transport) connect(ctx context.Context, addr string, h hello, early fun
 		offered = append(offered, seedMark)
 	}
 	if early != nil {
-		offered = append(offered, t.keys.offerEarly(h, early())...)
+		offered = append(offered, t.keys[0].offerEarly(h, early())...)
 	}
-	tc := tls.Client(&socket{Conn: raw}, t.keys.config(offered...))
+	tc := tls.Client(&socket{Conn: raw}, t.keys.dialConfig(offered))
 	if err = tc.HandshakeContext(ctx); err == nil {
 		switch tc.ConnectionState().NegotiatedProtocol {
 		case protocol:
@@ -153,14 +153,15 @@ func (t *Transport) greet(raw net.Conn) (tc *tls.Conn, h hello, ok bool) {
 			if err := place.admit(t, h, info.SupportedProtos); err != nil {
 				return nil, err
 			}
+			key := t.keys.choose(info.SupportedProtos)
 			if h.to != 0 && h.to != t.opts.Self {
-				return t.keys.config(refuseOtherNode), nil
+				return key.config(refuseOtherNode), nil
 			}
 			if _, offered := t.services.Load(h.service); !offered && h.service != "" && h.service != relayService {
-				return t.keys.config(refuseNoService), nil
+				return key.config(refuseNoService), nil
 			}
 			t.deliverEarly(h, info.SupportedProtos)
-			return t.keys.config(protocol), nil
+			return key.config(protocol), nil
 		},
 	})
 	ctx, cancel := context.WithTimeout(t.ctx, acceptTimeout)

@@ -9,9 +9,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 )
 
 // MinKeyBytes is the length of the shortest cluster key.
@@ -62,6 +64,61 @@ func deriveSeal(clusterKey []byte) (cipher.AEAD, error) {
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
+// keyPrefix begins the fingerprints that a dialler offers among its protocols. Earlier releases pass them over.
+const keyPrefix = "key/"
+
+func (k *keys) fingerprint() string { return hex.EncodeToString(k.public[:4]) }
+
+// keyring is a node's key and, while the cluster changes it, the next. Two nodes talk if they have one in common.
+type keyring []*keys
+
+func newKeyring(key, next []byte) (ring keyring, _ error) {
+	for i, clusterKey := range [][]byte{key, next} {
+		if i == 0 || clusterKey != nil {
+			derived, err := deriveKeys(clusterKey)
+			if err != nil {
+				return nil, err
+			}
+			ring = append(ring, derived)
+		}
+	}
+	return ring, nil
+}
+
+// Fingerprints names this node's key, and its next one if it has one.
+func (t *Transport) Fingerprints() (key, next string) {
+	if len(t.keys) > 1 {
+		next = t.keys[1].fingerprint()
+	}
+	return t.keys[0].fingerprint(), next
+}
+
+// choose returns the key that the listener shows to a dialler.
+func (ring keyring) choose(offered []string) *keys {
+	return ring[max(0, slices.IndexFunc(ring, func(k *keys) bool { return slices.Contains(offered, keyPrefix+k.fingerprint()) }))]
+}
+
+// dialConfig answers with the key that the listener has shown, which TLS 1.3 checks first.
+func (ring keyring) dialConfig(protocols []string) *tls.Config {
+	for _, k := range ring {
+		protocols = append(protocols, keyPrefix+k.fingerprint())
+	}
+	config, shown := ring[0].config(protocols...), ring[0]
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &shown.certificate, nil }
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		shown = ring[max(0, slices.IndexFunc(ring, func(k *keys) bool { return k.verify(state) == nil }))]
+		return shown.verify(state)
+	}
+	return config
+}
+
+func (k *keys) verify(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 || !k.public.Equal(state.PeerCertificates[0].PublicKey) {
+		return errOtherKey
+	}
+	return nil
+}
+
 // config returns TLS settings for either end.
 func (k *keys) config(protocols ...string) *tls.Config {
 	return &tls.Config{
@@ -73,11 +130,6 @@ func (k *keys) config(protocols ...string) *tls.Config {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, // no chain to walk: VerifyConnection pins the key
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !k.public.Equal(state.PeerCertificates[0].PublicKey) {
-				return errOtherKey
-			}
-			return nil
-		},
+		VerifyConnection:            k.verify,
 	}
 }

@@ -49,6 +49,8 @@ type Options struct {
 	Self ID
 	// Key is the cluster's shared secret, of at least MinKeyBytes.
 	Key []byte
+	// NextKey, if set, is as good, so that nodes can change to it one by one.
+	NextKey []byte
 	// Listener accepts other nodes' connections. The Transport closes it.
 	Listener net.Listener
 	// Resolve returns a node's address, or "" if it is not known. It must not block.
@@ -78,7 +80,7 @@ const (
 // Transport is one node's end of the peer protocol. It is safe for concurrent use.
 type Transport struct {
 	opts      Options
-	keys      *keys
+	keys      keyring
 	ctx       context.Context
 	cancel    context.CancelFunc
 	ready     atomic.Bool
@@ -102,7 +104,7 @@ type Transport struct {
 
 // New starts serving on opts.Listener.
 func New(opts Options) (*Transport, error) {
-	keys, err := deriveKeys(opts.Key)
+	keys, err := newKeyring(opts.Key, opts.NextKey)
 	if err != nil {
 		return nil, err
 	}

@@ -91,13 +91,17 @@ func whyEnded(ctx context.Context, err error) error {
 	return err
 }
 
+func isToken(given, own string) bool {
+	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(own)) // equal lengths hide the token's
+	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
+}
+
 func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	if !needs.IsKnown() {
 		return caller{}, failure(http.StatusForbidden, "%s declares no action, so no token allows it", r.Pattern)
 	}
 	given, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(a.Token)) // equal lengths hide the token's
-	if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
+	if isToken(given, a.Token) || a.NextToken != "" && isToken(given, a.NextToken) {
 		return caller{}, nil
 	}
 	switch grant, err := a.grantOf(r.Context(), given); {

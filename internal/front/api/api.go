@@ -47,9 +47,9 @@ type Options struct {
 	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
 	Archiver    *archive.Archiver
 	OpenArchive func(location string) (*bucket.Bucket, error)
-	// Token may do everything.
-	Token  string
-	Logger *slog.Logger
+	// Token may do everything. So may NextToken, if set, while the cluster's key changes.
+	Token, NextToken string
+	Logger           *slog.Logger
 }
 
 // API is one node's API.
@@ -78,6 +78,7 @@ func New(opts Options) *API {
 	a.creations = newCreations(runtime.NumCPU())
 
 	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
+	a.Handle("POST /v1/checkup", token.Operate, a.checkup)
 	a.Handle(drainPattern, token.Operate, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
 	a.Handle("POST /v1/nodes/{node}/prepare-reboot", token.Operate, a.prepareReboot)
@@ -124,6 +125,8 @@ func New(opts Options) *API {
 
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	a.handleForwarded("GET /requests/{id}", a.serveRequests)
+	peer.Handle(a.peers, checkupCall, a.serveCheckup)
+	peer.Handle(a.peers, vitalsCall, a.serveVitals)
 	peer.Handle(a.peers, fateCall, a.serveFate)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)

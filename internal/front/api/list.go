@@ -173,5 +173,8 @@ func (a *API) listNodes(w http.ResponseWriter, r *http.Request) error {
 		}
 		page.Items = append(page.Items, item)
 	}
+	if r.FormValue("vitals") == "true" {
+		a.addVitals(r.Context(), page.Items)
+	}
 	return Answer(w, page, nil)
 }

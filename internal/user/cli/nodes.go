@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strconv"
+	"strings"
 
 	"tidewell/internal/user/client"
 )
@@ -13,17 +15,23 @@ type nodesVerb struct {
 }
 
 func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
-	nodes, err := api.Nodes(ctx, v.Query)
+	nodes, err := api.NodesWithVitals(ctx, v.Query)
 	if err != nil {
 		return err
 	}
-	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE", "LEVEL"}, func(n client.Node) []string {
+	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE", "LEVEL", "VERSION", "KERNEL", "FREE-DISK", "FREE-MEMORY", "KEY"}, func(n client.Node) []string {
 		if n.Slow {
 			n.State += ",slow"
 		}
 		if n.Short {
 			n.State += ",short"
 		}
-		return []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone, strconv.Itoa(n.Level)}
+		row := []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone, strconv.Itoa(n.Level)}
+		if n.Vitals == (client.Vitals{}) {
+			return append(row, "-", "-", "-", "-", "-")
+		}
+		return append(row, n.Version, n.Kernel, gibibytes(n.FreeDiskBytes), gibibytes(n.FreeMemoryBytes), strings.TrimSuffix(n.Key+","+n.NextKey, ","))
 	})
 }
+
+func gibibytes(bytes int64) string { return fmt.Sprintf("%.1fGiB", float64(bytes)/(1<<30)) }

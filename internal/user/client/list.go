@@ -59,6 +59,7 @@ type Node struct {
 	Level   int    `json:"level"` // the highest format level that it knows
 	Slow    bool   `json:"slow,omitempty"`
 	Short   bool   `json:"short,omitempty"` // of disk
+	Vitals
 }
 
 // NodeQuery selects nodes.

@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/store/group"
+)
+
+const spareParallel = 64
+
+// Obstacles says, for each group held here that could not do without these nodes for a while, why not.
+func (c *Cluster) Obstacles(ctx context.Context, leaving []peer.ID) []string {
+	held := c.Groups.List()
+	found := make([]string, len(held))
+	var checks errgroup.Group
+	checks.SetLimit(spareParallel)
+	for i, id := range held {
+		checks.Go(func() error {
+			err := c.canSpare(ctx, id, leaving)
+			if unfit, ok := errors.AsType[*group.Unfit](err); ok {
+				found[i] = fmt.Sprintf("%s: %s %s", repair.NameOf(id), c.Members.Name(unfit.Node), unfit.Why)
+			} else if err != nil && c.Groups.Holds(id) {
+				found[i] = fmt.Sprintf("%s: %v", repair.NameOf(id), err)
+			}
+			return nil
+		})
+	}
+	_ = checks.Wait()
+	return slices.DeleteFunc(found, func(why string) bool { return why == "" })
+}
+
+func (c *Cluster) canSpare(ctx context.Context, id group.ID, leaving []peer.ID) error {
+	members, err := c.Groups.Members(id)
+	if err != nil {
+		return err
+	}
+	voters := len(members.Voters)
+	staying := slices.DeleteFunc(slices.Clone(members.Voters), func(node peer.ID) bool { return slices.Contains(leaving, node) })
+	if down := slices.IndexFunc(members.Voters, func(node peer.ID) bool { return !c.isUp(node) }); down >= 0 {
+		return &group.Unfit{Node: members.Voters[down], Why: "is down"}
+	} else if voters < placement.Copies {
+		return fmt.Errorf("only %d of its replicas vote", voters)
+	} else if 2*len(staying) <= voters {
+		return fmt.Errorf("%d of its %d replicas would be away at once", voters-len(staying), voters)
+	}
+	return c.Groups.CheckVoters(ctx, id)
+}

@@ -1,0 +1,26 @@
+package cluster_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/cluster/peer"
+)
+
+func TestANodeCanBeSparedOnlyWhileTheOthersCouldStandIn(t *testing.T) {
+	nodes := newNodes(t, 3)
+	start(nodes...)
+	requireOnly(nodes, deployOn("shop", nodes...))
+	n := nodes[0]
+	awaitSpared := func() {
+		eventually(t, func(c *assert.CollectT) { require.Empty(c, n.Obstacles(t.Context(), []peer.ID{n.id()})) })
+	}
+	awaitSpared()
+	require.Contains(t, n.Obstacles(t.Context(), []peer.ID{n.id(), nodes[1].id()}), "shop: 2 of its 3 replicas would be away at once")
+	nodes[2].stop()
+	require.Len(t, n.Obstacles(t.Context(), []peer.ID{n.id()}), n.Groups.Count(), "before gossip knows")
+	start(nodes[2])
+	awaitSpared()
+}

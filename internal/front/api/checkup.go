@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/member"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/engine/platform"
+	"tidewell/internal/format"
+	"tidewell/internal/user/client"
+)
+
+const (
+	vitalsCall, checkupCall = "api.vitals", "api.checkup"
+
+	vitalsTimeout, checkupTimeout = 2 * time.Second, time.Minute
+	nodeCallsAtOnce               = 128
+)
+
+// thisRun names the process.
+var thisRun = rand.Text()
+
+func kernelSays(name string) string {
+	text, _ := os.ReadFile("/proc/sys/kernel/" + name) // it is shown as unknown
+	return strings.TrimSpace(string(text))
+}
+
+func (a *API) serveVitals(context.Context, peer.ID, struct{}) (client.Vitals, error) {
+	v := client.Vitals{
+		Version: format.Release(), Kernel: kernelSays("osrelease"),
+		FreeDiskBytes: a.Cluster.DiskFree(a.peers.Self()), FreeMemoryBytes: a.Stacks.Pace.FreeMemoryBytes(),
+	}
+	v.Key, v.NextKey = a.peers.Fingerprints()
+	return v, nil
+}
+
+// addVitals leaves out those of a node that is down or slow.
+func (a *API) addVitals(ctx context.Context, nodes []client.Node) {
+	var calls errgroup.Group
+	calls.SetLimit(nodeCallsAtOnce)
+	for i, n := range nodes {
+		if id, _ := peer.ParseID(n.ID); n.State != "down" {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, vitalsTimeout)
+				defer cancel()
+				nodes[i].Vitals, _ = peer.Call[client.Vitals](ctx, a.peers, id, vitalsCall, struct{}{})
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait()
+}
+
+func (a *API) serveCheckup(ctx context.Context, _ peer.ID, leaving []peer.ID) (client.NodeCheckup, error) {
+	c := client.NodeCheckup{Run: thisRun, Boot: kernelSays("random/boot_id") + " " + kernelSays("osrelease"), Platform: platform.Here()}
+	if obstacles := a.Cluster.Obstacles(ctx, leaving); len(obstacles) > 0 {
+		c.Obstacles, c.Obstacle = len(obstacles), obstacles[0]
+	}
+	for _, id := range a.Stacks.Held() {
+		if status, err := a.Stacks.Summary(id); err == nil && status.State == app.Failing {
+			c.Failing = append(c.Failing, id.Name())
+		}
+	}
+	return c, ctx.Err()
+}
+
+func (a *API) checkup(w http.ResponseWriter, r *http.Request) error {
+	var texts []string
+	if err := json.NewDecoder(r.Body).Decode(&texts); err != nil {
+		return badRequest(err)
+	}
+	ids := make([]peer.ID, len(texts))
+	for i, text := range texts {
+		ids[i], _ = peer.ParseID(text)
+		if len(a.Cluster.Members.Named(text)) == 0 || ids[i].String() != text || slices.Contains(ids[:i], ids[i]) {
+			return failure(http.StatusBadRequest, "%q is no node's ID, or is given twice: `tidewell nodes --json` lists them", text)
+		}
+	}
+	all := client.Checkup{Nodes: make([]client.NodeCheckup, len(ids)), Down: []string{}}
+	var calls errgroup.Group
+	calls.SetLimit(nodeCallsAtOnce)
+	for i, id := range ids {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(r.Context(), checkupTimeout)
+			defer cancel()
+			var err error
+			if all.Nodes[i], err = peer.Call[client.NodeCheckup](ctx, a.peers, id, checkupCall, ids); err != nil {
+				all.Nodes[i] = client.NodeCheckup{Silence: err.Error(), Replaced: errors.Is(err, peer.ErrOtherNode)}
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	for _, n := range a.Cluster.Members.All() {
+		if n.Health != member.Up {
+			all.Down = append(all.Down, n.ID.String())
+		}
+	}
+	all.Forks = len(a.Cluster.Repair.Forks())
+	return Answer(w, all, nil)
+}

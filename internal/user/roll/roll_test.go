@@ -1,0 +1,221 @@
+package roll
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/platform"
+	"tidewell/internal/user/client"
+)
+
+// fleet stands in for a cluster. A node stops 2 s after its command, is away for 10 s, and has redundancy 20 s later.
+type fleet struct {
+	t   *testing.T
+	dir string
+	// command is called as a node is told to restart.
+	command func(*member) error
+
+	mu      sync.Mutex
+	members []*member
+	events  []string
+}
+
+type member struct {
+	client.Node
+	now, next client.NodeCheckup
+	ordered   time.Time
+}
+
+func inFleet(t *testing.T, test func(*fleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{t: t, dir: t.TempDir(), command: func(*member) error { return nil }}
+		for i := range 6 {
+			name := fmt.Sprint("n", i)
+			f.members = append(f.members, &member{Node: client.Node{Name: name, ID: name, State: "up", Zone: fmt.Sprint(i % 3), Machine: name, Level: 7}})
+		}
+		test(f)
+	})
+}
+
+func (f *fleet) find(id string) *member { return f.members[id[1]-'0'] }
+
+func (m *member) isSettling() bool { return time.Since(m.ordered) < 32*time.Second }
+
+func (f *fleet) Nodes(context.Context, client.NodeQuery) (nodes []client.Node, _ error) {
+	for _, m := range f.members {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes, nil
+}
+
+func (f *fleet) Checkup(_ context.Context, ids []string) (c client.Checkup, _ error) {
+	for _, id := range ids {
+		m := f.find(id)
+		switch since := time.Since(m.ordered); {
+		case since < 2*time.Second:
+			c.Nodes = append(c.Nodes, m.now)
+		case since < 12*time.Second && id == "n0":
+			return c, errors.New("connection refused")
+		case since < 12*time.Second:
+			c.Nodes = append(c.Nodes, client.NodeCheckup{Silence: "refused"})
+		default:
+			if m.now = m.next; m.isSettling() {
+				m.now.Obstacles = 1
+			}
+			c.Nodes = append(c.Nodes, m.now)
+		}
+	}
+	for _, m := range f.members {
+		if m.State == "down" {
+			c.Down = append(c.Down, m.ID)
+		}
+	}
+	return c, nil
+}
+
+func (f *fleet) PrepareReboot(_ context.Context, id string, _ io.Writer) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.events = append(f.events, "+"+id)
+	return nil
+}
+
+// roll returns the preparations and restarts that it has made, those of one turn in order of name.
+func (f *fleet) roll(plan Plan) (events string, _ error) {
+	plan.Timeout, f.events = cmp.Or(plan.Timeout, time.Hour), nil
+	progress, err := OpenProgress(f.dir, plan, []string{"restart"}, false)
+	require.NoError(f.t, err)
+	defer progress.Close()
+	r := &Roll{Plan: plan, Cluster: f, Progress: progress, Out: io.Discard, Restart: func(_ context.Context, n client.Node) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.events = append(f.events, n.Name)
+		for _, m := range f.members {
+			if m.Machine == n.Machine {
+				m.ordered, m.next.Run = time.Now(), m.next.Run+"+"
+			} else if m.isSettling() && (!plan.Zones || m.Zone != n.Zone) {
+				f.t.Errorf("%s was restarted beside %s", n.Name, m.Name)
+			}
+		}
+		return f.command(f.find(n.ID))
+	}}
+	err = r.Run(f.t.Context())
+	return strings.Join(f.events, " "), err
+}
+
+func (f *fleet) requireRoll(plan Plan, want, failure string) {
+	f.t.Helper()
+	events, err := f.roll(plan)
+	if require.Equal(f.t, want, events); failure == "" {
+		require.NoError(f.t, err)
+	} else {
+		require.ErrorContains(f.t, err, failure)
+	}
+}
+
+const all = "n0 n1 n2 n3 n4 n5"
+
+func TestARollThatHasEndedBeginsAnew(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.requireRoll(Plan{}, all, "")
+		f.requireRoll(Plan{}, all, "")
+	})
+}
+
+func TestARollStopsAtHarmAndGoesOnFromThere(t *testing.T) {
+	for failure, harm := range map[string]func(*fleet, *member) error{
+		"the command failed for n2: no route": func(*fleet, *member) error { return errors.New("no route") },
+		"apps have begun to fail: shop":       func(_ *fleet, m *member) error { m.next.Failing = []string{"shop"}; return nil },
+		"has not restarted n2":                func(_ *fleet, m *member) error { m.next.Run = m.now.Run; return nil },
+		"every app will boot":                 func(_ *fleet, m *member) error { m.next.Platform = platform.Platform{Build: 2}; return nil },
+		"gone down after their turn: n1":      func(f *fleet, _ *member) error { f.members[1].State = "down"; return nil },
+		"come back as a new node":             func(_ *fleet, m *member) error { m.next.Replaced = true; return nil },
+		"on n2 lack redundancy":               func(_ *fleet, m *member) error { m.next.Obstacles = 3; return nil },
+	} {
+		t.Run(failure, func(t *testing.T) {
+			inFleet(t, func(f *fleet) {
+				f.command = func(m *member) error {
+					if m.Name == "n2" {
+						return harm(f, m)
+					}
+					return nil
+				}
+				f.requireRoll(Plan{}, "n0 n1 n2", failure)
+				time.Sleep(time.Minute)
+				f.members[2].next.Replaced, f.members[2].next.Obstacles = false, 0
+				f.command = func(m *member) error { m.next.Platform = f.members[2].next.Platform; return nil }
+				f.requireRoll(Plan{}, "n2 n3 n4 n5", "")
+			})
+		})
+	}
+}
+
+func TestANodeThatIsNeededIsNotTouched(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.members[1].next.Obstacles = 1
+		f.requireRoll(Plan{}, "n0", "not touched")
+	})
+}
+
+func TestANodeThatIsDownIsLeftForLater(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.members[1].State = "down"
+		f.requireRoll(Plan{}, "n0 n2 n3 n4 n5", "as they are down: n1")
+		f.members[1].State = "up"
+		f.requireRoll(Plan{}, "n1", "")
+	})
+}
+
+func TestRebootsArePreparedAndTakeAMachinesNodesTogether(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.command = func(m *member) error { m.next.Boot += "+"; return nil }
+		f.requireRoll(Plan{}, "n0 +n1 n1 +n2 n2 +n3 n3 +n4 n4 +n5 n5", "")
+		f.members[3].Machine = "n0"
+		events, err := f.roll(Plan{Reboot: true})
+		require.NoError(t, err)
+		require.Regexp(t, `^(\+n0 \+n3|\+n3 \+n0) n0 \+n1 n1 \+n2 n2 \+n4 n4 \+n5 n5$`, events)
+	})
+}
+
+func TestZonesGoTogether(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		began := time.Now()
+		events, err := f.roll(Plan{Zones: true})
+		require.NoError(t, err)
+		require.ElementsMatch(t, strings.Fields(all), strings.Fields(events))
+		require.Less(t, time.Since(began), 3*35*time.Second)
+		f.members = slices.DeleteFunc(f.members, func(m *member) bool { return m.Zone == "2" })
+		f.requireRoll(Plan{Zones: true}, "", "under three zones")
+	})
+}
+
+func TestProgressIsOneRunsAndIsForgottenAfterADay(t *testing.T) {
+	dir, command := t.TempDir(), []string{"restart"}
+	remembers := func(command []string, afresh bool, age time.Duration) bool {
+		p, err := OpenProgress(dir, Plan{}, command, afresh)
+		require.NoError(t, err)
+		defer p.Close()
+		_, err = OpenProgress(dir, Plan{}, command, false)
+		require.ErrorContains(t, err, "running already")
+		has := p.has("n0")
+		require.NoError(t, errors.Join(p.add("n0"), os.Chtimes(p.file.Name(), time.Time{}, time.Now().Add(-age))))
+		return has
+	}
+	require.False(t, remembers(command, false, time.Hour))
+	require.False(t, remembers([]string{"reboot"}, false, 0))
+	require.True(t, remembers(command, false, 0))
+	require.False(t, remembers(command, true, 25*time.Hour))
+	require.False(t, remembers(command, false, 0))
+}
