@@ -54,7 +54,7 @@ At `7ba06d74`, on sized tmpfs. No confirmed write or mark was lost, of 11,241 wr
 | Amid an upgrade, one app filled an old follower, and an app at home there lost its cache | An old node keeps its say on writes |
 | Three seconds with 200 MiB free on a home cut a long request and a command | The hand-over is called off when room returns |
 | A replica that gave up its copy never moves | [Fixed later](../bugs/fixed/emptied-replica-never-moves.md) |
-| An app that has outgrown a follower is down while another node restarts | [Open](../bugs/open/outgrown-app-has-no-spare.md) |
+| An app that has outgrown a follower is down while another node restarts | [Closed later](../bugs/fixed/outgrown-app-has-no-spare.md) |
 | A second shortage leaves an app on its short home | [Open](../bugs/open/short-home-keeps-app.md) |
 
 "Replica's data is damaged" is also logged when a copy is given up on purpose, which probably explains the lead above. Not tried: real file systems, lost unsynced writes, the archive, and partitions.
@@ -68,6 +68,6 @@ At `17ad9303`, with faked kernel names. No cache value was stale and no image ra
 | On a prepared node, 16 of 24 requests that called an idle sleep off got 500: Redis had been stopped for its keys, under an app that ran on | Only a sleep that holds requests keeps both images and keys. Any other there is a clean stop, as in `53947997` |
 | After a kernel that could not run the images, unlogged tables were empty, where a clean stop had kept them | A stack with such a table is stopped cleanly |
 | … and the app had had no stop signal | That is the price of keeping its image. `--stop` gives the signal |
-| A sleeper that is moved onto a prepared node has no keys saved | [Open](../bugs/open/moved-to-prepared-node.md) |
+| A sleeper that is moved onto a prepared node has no keys saved | [Fixed later](../bugs/fixed/moved-to-prepared-node.md) |
 
 The simulation still takes the path of `--stop`, so keys beside images have not met its faults. Not tried: full disks, damaged keys, an older Redis and power cuts.

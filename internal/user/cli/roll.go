@@ -37,7 +37,11 @@ func (v *rollVerb) Run(ctx context.Context, api *client.Client) error {
 		return err
 	}
 	defer progress.Close()
-	return (&roll.Roll{Plan: v.Plan, Cluster: api, Progress: progress, Restart: v.restart, Out: os.Stdout}).Run(ctx)
+	if err := (&roll.Roll{Plan: v.Plan, Cluster: api, Progress: progress, Restart: v.restart, Out: os.Stderr}).Run(ctx); err != nil {
+		return err
+	}
+	fmt.Println("every node has had its turn")
+	return nil
 }
 
 func (v *rollVerb) restart(ctx context.Context, n client.Node) error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,9 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	doubts := warnings(status.App)
 	if status.Unconfirmed {
 		doubts = append(doubts, "no quorum of its replicas answers, so this may be old")
+	}
+	if needed := slices.DeleteFunc(slices.Clone(status.Replicas), func(node string) bool { return slices.Contains(status.Behind, node) }); len(status.Behind) > 0 && len(needed) == 2 {
+		doubts = append(doubts, "no replica to spare: do not stop "+strings.Join(needed, " or "))
 	}
 	for _, n := range status.Awaited {
 		doubts = append(doubts, fmt.Sprintf("%s must vouch for another replica's disk: start it, or give it up for good with `tidewell remove %s`", n.Name, n.ID))

@@ -77,7 +77,6 @@ func (r *Roll) Run(ctx context.Context) error {
 		if len(due) == 0 && len(down) > 0 {
 			return fmt.Errorf("left out, as they are down: %s. Start or `remove` them, and run this again", names(down))
 		} else if len(due) == 0 {
-			fmt.Fprintf(r.Out, "all %d nodes have been restarted\n", len(nodes))
 			return r.Progress.finish()
 		}
 		t := r.nextTurn(due)

@@ -1,6 +1,6 @@
 # An app that has outgrown one replica's disk is down while another of its nodes restarts.
 
-Status: open. Rank C.
+Status: closed. Rank C.
 
 **Found by** [a tester of the rules for short disks](../../runs/testers-of-cc730220.md#short-disks), a model.
 
@@ -8,6 +8,6 @@ Status: open. Rank C.
 
 **Cause.** It is the price of [going on with the two disks that have room](../../design/one-short-disk.md#leaving-a-follower-behind).
 
-**Not attempted.** `status` and `nodes` should name the nodes that must not be stopped, and a command that rolls the fleet should wait for them.
+**Closed as a limit.** [`roll`](../../design/rolling.md) stops no node of an app with a voter that is behind or has no copy, and `status` names the two that must not be stopped. `nodes` does not, as that would ask every group at each listing.
 
-**Test.** None: it is the design's stated cost.
+**Test.** `TestAVoterIsUnfitUntilItIsVouchedForAndHasCaughtUp`, where the voter is behind for another reason.
