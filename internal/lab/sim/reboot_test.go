@@ -157,7 +157,7 @@ func TestOutliving(t *testing.T) {
 		midChange := func() bool {
 			return slices.ContainsFunc(l.Remaining(), func(n *sim.Node) bool {
 				log, err := n.StoredLog(l.id)
-				return err == nil && (log.Members.Joint() || refused && log.HasPendingChange())
+				return err == nil && (log.Members.Joint() || refused && log.PendingChanges() > 1)
 			})
 		}
 		l.settle(func(p caller) bool {

@@ -23,12 +23,13 @@ func (h *Host) Outlive(id ID, heir peer.ID) error {
 	}))
 }
 
-// checkHasAll needs a replica that is not loaded. With a change of members in the log, the other voter may have gone on with a third.
+// checkHasAll needs a replica that is not loaded. A change of voters takes two entries, and until the second
+// each commit needs both of the pair. After it, the other may have gone on with a third.
 func (s *slot) checkHasAll(log wal.Contents) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteRead(&log)
-	if m := log.Members; log.HasPendingChange() || s.doubt != nil || len(m.Voters) != 2 || m.Joint() || !m.Votes(s.host.opts.Self) || s.newestMembers(m).Index > m.Index {
+	if m := log.Members; log.PendingChanges() > 1 || s.doubt != nil || len(m.Voters) != 2 || m.Joint() || !m.Votes(s.host.opts.Self) {
 		return ErrMayLack
 	}
 	return nil
