@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell/internal/app"
 	"tidewell/internal/stack"
 )
 
@@ -23,7 +24,7 @@ func SaveLatecomers(ctx context.Context, m *stack.Manager) {
 	saves.SetLimit(stopsAtOnce)
 	for _, id := range m.Held() {
 		state, err := m.Peek(id)
-		if err != nil || m.Active(id) || m.WasSavedForReboot(id, state.Epoch) || !holdsProcess(state.State) ||
+		if err != nil || m.Active(id) || m.WasSavedForReboot(id, state.Epoch) || !holdsProcess(state.State, app.Parts) ||
 			!m.Keeper.AnswersFor(id, state.State) || !m.Keeper.HasImages(id, state.State) {
 			continue
 		}
