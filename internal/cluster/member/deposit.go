@@ -21,8 +21,8 @@ import (
 const (
 	keepCall, spendCall = "member.keep", "member.spend"
 
-	receiptFormat statefile.Format = "tidewell receipt 1"
 	receiptName                    = ".receipt"
+	receiptFormat statefile.Format = "tidewell receipt 1"
 )
 
 type keepRequest struct {
