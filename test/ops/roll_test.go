@@ -96,6 +96,7 @@ func TestTwoRollsChangeTheClusterKeyUnderARunningApp(t *testing.T) {
 		c.Eventually("the token is written", func() bool {
 			token, err := os.ReadFile(filepath.Join(c.Nodes[0].Dir, name))
 			c.Token = strings.TrimSpace(string(token))
+			c.Cluster.Token = c.Token
 			return err == nil
 		})
 		require.NoError(t, c.Await(c.Context(), c.Nodes...))
