@@ -91,7 +91,7 @@ func (r *renewer) survey(ctx context.Context) {
 			}
 		}
 		// Images of another kernel are left alone: a node that can run them may only be away.
-		if len(w.parts) > 0 && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed)) {
+		if len(w.parts) > 0 && state.Suspended == 0 && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed)) {
 			found[id] = w
 		}
 		r.Stacks.NoteOutdated(id, found[id].outdated())
