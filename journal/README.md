@@ -32,6 +32,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
+| Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | An orderly stop deposits its marks with the neighbours, and a voter that is down for five minutes and not replaced becomes a learner. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
@@ -126,6 +127,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
 | The cluster and its front | [request-log](design/request-log.md) | The node that passes an app's response on logs it, in batches, and an entry sends its own refusals to a replica. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
+| The cluster and its front | [rolling](design/rolling.md) | `roll` runs on the operator's side, asks the groups themselves whether a node can be spared, and two rolls change the cluster key. |
 | The cluster and its front | [round-trips](design/round-trips.md) | Connections to the directory are kept, and a wake's ask rides in the TLS hello. Stands: yes. |
 | The cluster and its front | [shard-window](design/shard-window.md) | Sixteen open changes on each node could keep a slow cluster busy with nothing but their repeats. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
@@ -234,9 +236,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [moved-to-prepared-node](bugs/fixed/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
-| [outgrown-app-has-no-spare](bugs/fixed/outgrown-app-has-no-spare.md) | C | An app that has outgrown one replica's disk is down while another of its nodes restarts. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
@@ -791,6 +791,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mark-says-unmounted](bugs/fixed/mark-says-unmounted.md) | C | `mark` and `fork` could fail with "volume was unmounted", which did not say what became of them. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [moved-to-prepared-node](bugs/fixed/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
 | [new-volume-in-used-data](bugs/fixed/new-volume-in-used-data.md) | C | An app that had files in `/data` did not get an image's new `VOLUME` there. | fixed |
@@ -799,6 +800,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [older-state-stops-app](bugs/fixed/older-state-stops-app.md) | C | An older copy of the home's state file stopped the app for a minute. | fixed |
+| [outgrown-app-has-no-spare](bugs/fixed/outgrown-app-has-no-spare.md) | C | An app that has outgrown one replica's disk is down while another of its nodes restarts. | closed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-past-as-another-history](bugs/fixed/own-past-as-another-history.md) | C | The archive took an app's own past for another history, and kept it for good. | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
