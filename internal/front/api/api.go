@@ -50,9 +50,9 @@ type Options struct {
 	OpenArchive func(location string) (*bucket.Bucket, error)
 	// DNS has the records by which accounts show that they control a domain.
 	DNS account.Resolver
-	// Token may do everything.
-	Token  string
-	Logger *slog.Logger
+	// Token may do everything. So may NextToken, if set, while the cluster's key changes.
+	Token, NextToken string
+	Logger           *slog.Logger
 }
 
 // API is one node's API.
@@ -96,6 +96,7 @@ func Routes() map[string]token.Action {
 
 func (a *API) addRoutes() {
 	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
+	a.Handle("POST /v1/checkup", token.Operate, a.checkup)
 	a.Handle(drainPattern, token.Operate, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
 	a.Handle("POST /v1/nodes/{node}/prepare-reboot", token.Operate, a.prepareReboot)
@@ -158,6 +159,8 @@ func (a *API) addRoutes() {
 func (a *API) servePeers() {
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	a.handleForwarded("GET /requests/{id}", a.serveRequests)
+	peer.Handle(a.peers, checkupCall, a.serveCheckup)
+	peer.Handle(a.peers, vitalsCall, a.serveVitals)
 	peer.Handle(a.peers, fateCall, a.serveFate)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
