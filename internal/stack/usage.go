@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/usage"
 )
@@ -97,6 +98,9 @@ func (m *Manager) countsUsage(id app.ID) bool {
 }
 
 func (m *Manager) commitUsage(ctx context.Context, posted postedUsage) error {
+	if m.Pace.DiskIsFull() {
+		return epoch.ErrNoRoomToReport
+	}
 	if s := m.session(posted.ID); s != nil {
 		if err := s.AwaitClaim(ctx); err != nil {
 			return err

@@ -27,7 +27,10 @@ An app with ten releases and two busy years first took 136 µs to rank, of which
 
 **An awake request,** through another node than its home, went from 275 allocations in the three nodes to 278, with the request log. Reads and writes stayed at 20.0, and CPU within the noise: 432 to 456 µs before, 421 to 455 after, in four rounds of 20,000.
 
-**A wrong guess.** The first test required that a rewind and a fork leave every figure as it was. Both boot the app, and a rewind first wakes the cache to count its jobs. That is real use, and counts.
+**Two wrong guesses.** Standing outside the sequence seemed enough to spare an app that only reads. But a failed append stops the whole replica, so once the reports had used the log's room in hand, a full disk ended the epoch.
+A node with a full disk now makes no report (`TestReportsOfUsageEndNoEpochOnAFullDisk`). Two full disks at the other replicas have not been tried.
+
+The first test required that a rewind and a fork leave every figure as it was. Both boot the app, and a rewind first wakes the cache to count its jobs. That is real use, and counts.
 
 **Limits.** Memory is a line between samples, so a spike between two is missed. After a rewind, the disk's size is that from before until the next report. A clock that is years ahead folds the rows early, and loses no total.
 A destroyed stack's last seal has its last report, so `State.Usage` is final from then until the replicas are deleted.

@@ -2,10 +2,14 @@ package epoch
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewell/internal/stack/usage"
 )
+
+// ErrNoRoomToReport puts a report off, since a write that fails would end the epoch of a stack that only reads.
+var ErrNoRoomToReport = errors.New("the disk is full")
 
 // sample leaves an epoch in which nothing has run at zero. A look at the memory is the dearer half.
 func (e *Epoch) sample(withMemory bool) {
@@ -27,6 +31,8 @@ func (e *Epoch) ReportUsage(ctx context.Context) error {
 	report := e.UsageSoFar()
 	if report.Amounts == (usage.Amounts{}) {
 		return nil
+	} else if e.node.DiskIsFull() {
+		return ErrNoRoomToReport
 	}
 	err := e.tenure.Report(ctx, report)
 	if err == nil {
