@@ -1,39 +1,44 @@
 package pager
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"tidewell/internal/engine/policy"
+	"tidewell/internal/engine/urgent"
 )
 
 // quoteLife is how long a quote serves before the next is asked for.
 const quoteLife = 10 * time.Millisecond
 
+// From spinPressure on, the processors are taken to be short.
+const spinPressure = 0.2
+
 // quote is what a tree's faults need to know of the node. Finding that out takes the node's locks and
 // reads its files, so a fault makes do with the last one.
 type quote struct {
 	policy.Prices
-	memoryIsShort, coresToSpare bool
-	at                          time.Time
-	outdated                    atomic.Bool
+	memoryIsShort bool
+	spins         bool // waiting without sleeping gains, and takes no core that others want
+	diskCore      int  // see urgent.DiskCore
+	at            time.Time
+	outdated      atomic.Bool
 }
 
 // quote must be called from one of the Pager's tasks.
 func (p *Pager) quote() *quote {
 	q := p.lastQuote.Load()
 	if time.Since(q.at) > quoteLife && q.outdated.CompareAndSwap(false, true) {
-		p.tasks.Go(p.askForQuote)
+		p.tasks.Go(func() { p.askForQuote(urgent.DiskCore(p.dir)) })
 	}
 	return q
 }
 
-func (p *Pager) askForQuote() {
+func (p *Pager) askForQuote(diskCore int) {
 	node, stack := p.opts.Pace, p.opts.Stack
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		coresToSpare: runtime.NumCPU() >= pollCores && prices.Pressure < pollPressure && node.Alone(stack), at: time.Now(),
+		spins: prices.Pressure < spinPressure && prices.Fault < urgent.LongestRead, diskCore: diskCore, at: time.Now(),
 	})
 }

@@ -20,7 +20,7 @@ type listener struct {
 func (p *Pager) Trap(fd int) error {
 	l := &listener{file: os.NewFile(uintptr(fd), "seccomp listener")}
 	l.conn, _ = l.file.SyscallConn() // fails only for a nil file
-	l.watched = watched{pager: p, fd: fd, handle: l.serve}
+	l.watched = watched{pager: p, fd: fd, handle: func(wk *worker) { wk.endJob(p, l.serve()) }}
 	p.opts.Sync.Witness.Watch(fd)
 	p.server.watch(&l.watched)
 	p.listener.Store(l)
@@ -28,7 +28,7 @@ func (p *Pager) Trap(fd int) error {
 }
 
 // serve handles a call, if one is waiting. Receiving blocks whatever the flags, so it polls first.
-func (l *listener) serve([]byte) error {
+func (l *listener) serve() error {
 	p, state := l.pager, []unix.PollFd{{Fd: int32(l.fd), Events: unix.POLLIN}}
 	_, _ = unix.Poll(state, 0) // if a signal cuts it short, it is repeated
 	if state[0].Revents&unix.POLLHUP != 0 {

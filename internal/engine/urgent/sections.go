@@ -12,6 +12,19 @@ import (
 // lendLimit bounds each wait, and so how long a thread can spin in Go's runtime on a priority that it was lent.
 const lendLimit = 2 * time.Millisecond
 
+// briefTurn is longer than most turns, and shorter than sleeping through one. A caller spins through up to spunTurns of others.
+const briefTurn, spunTurns = 30 * time.Microsecond, 4
+
+// clearsSoon waits for that long, without sleeping, until the word is 0.
+func clearsSoon(word *atomic.Uint32) bool {
+	for began := time.Now(); word.Load() != 0; {
+		if time.Since(began) > briefTurn {
+			return false
+		}
+	}
+	return true
+}
+
 // Sections goes around a sync.RWMutex whose readers are short, and may be ordinary threads that have lost their
 // processor. Its writer waits for them in the kernel, which lends them its priority meanwhile. And nobody
 // parks in Go's runtime, from where a locked thread comes back only by way of an ordinary one.
@@ -51,6 +64,9 @@ func (s *Sections) Enter() Section {
 }
 
 func (s *Sections) awaitWriter() (inTime bool) {
+	if clearsSoon(&s.barred) {
+		return true
+	}
 	s.sleepers.Add(1)
 	defer s.sleepers.Add(-1)
 	limit := unix.NsecToTimespec(lendLimit.Nanoseconds())
@@ -92,8 +108,12 @@ func (l *lender) tryLock(tid uint32) bool {
 }
 
 func (l *lender) lock(tid uint32) (inTime bool) {
-	if l.tryLock(tid) {
-		return true
+	for range spunTurns {
+		if l.tryLock(tid) {
+			return true
+		} else if !clearsSoon(&l.owner) {
+			break
+		}
 	}
 	limit := unix.NsecToTimespec(time.Now().Add(lendLimit).UnixNano())
 	return futex(&l.owner, futexLockPI, 0, &limit) == 0

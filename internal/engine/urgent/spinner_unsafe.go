@@ -1,0 +1,154 @@
+package urgent
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A virtual processor that has gone idle takes as long to wake as a read takes, and far longer on a busy host. So a
+// thread that serves a chain of faults keeps its own awake. See journal/design/chains-without-sleeping.md.
+const (
+	// LongestRead is how long a read is waited for without sleeping. A slower one gains little.
+	LongestRead = 300 * time.Microsecond
+	// longestGap is how long the next message is.
+	longestGap = 150 * time.Microsecond
+	// After restEvery it sleeps through one read, so that the kernel's threads that are bound to its core get their turn.
+	restEvery = 2 * time.Millisecond
+)
+
+// Spinner is one urgent thread's leave to wait without sleeping. A nil one never does.
+type Spinner struct {
+	ring     *ring
+	reading  atomic.Bool
+	restedAt time.Time
+	cores    *unix.CPUSet // the thread's own, while it is seated
+}
+
+// ring is the head of an AIO context, which the kernel maps into this process and writes from the disk's interrupt.
+type ring struct {
+	_, _       uint32
+	head, tail atomic.Uint32
+}
+
+// spinners leave most cores to others. Their rings are never freed, since that takes the kernel tens of milliseconds.
+var spinners = sync.OnceValue(func() chan *Spinner {
+	free := make(chan *Spinner, min((runtime.NumCPU()-1)/2, 8))
+	for range cap(free) {
+		free <- new(Spinner)
+	}
+	return free
+})
+
+// seated says that a Spinner has the disk's core.
+var seated atomic.Bool
+
+// Spin returns nil if enough threads spin, or t is nil. End it on the same thread.
+func (t *Thread) Spin() (s *Spinner) {
+	if t == nil {
+		return nil
+	}
+	select {
+	case s = <-spinners():
+		s.restedAt = time.Now()
+	default:
+	}
+	return s
+}
+
+// Sit moves the thread to a core until End, unless it may not use that, or another Spinner sits. -1 is none.
+func (s *Spinner) Sit(core int) {
+	if s == nil || core < 0 || !seated.CompareAndSwap(false, true) {
+		return
+	}
+	var all, one unix.CPUSet
+	if one.Set(core); unix.SchedGetaffinity(0, &all) == nil && all.IsSet(core) && unix.SchedSetaffinity(0, &one) == nil {
+		s.cores = &all
+	} else {
+		seated.Store(false)
+	}
+}
+
+// End does nothing for nil.
+func (s *Spinner) End() {
+	if s == nil {
+		return
+	}
+	if s.cores != nil {
+		_ = unix.SchedSetaffinity(0, s.cores) // it fails only if the thread's cgroup has lost them all
+		s.cores = nil
+		seated.Store(false)
+	}
+	spinners() <- s
+}
+
+// Await reports whether the descriptor has become readable within a moment.
+func (s *Spinner) Await(fd int) bool {
+	ready := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
+	for began := time.Now(); time.Since(began) < longestGap; {
+		if n, _, _ := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 0); n == 1 {
+			return ready.Revents == unix.POLLIN
+		}
+	}
+	return false
+}
+
+type spinnerKey struct{}
+
+// In returns a context in which ReadAt spins. It must not be used after End.
+func (s *Spinner) In(ctx context.Context) context.Context {
+	if s == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, spinnerKey{}, s)
+}
+
+// ReadAt fills into from a file that is open for direct I/O, without sleeping. If it reports
+// false, as it does without a Spinner in ctx and for any failure, the caller reads the usual way.
+func ReadAt(ctx context.Context, file *os.File, into []byte, offset int) bool {
+	s, _ := ctx.Value(spinnerKey{}).(*Spinner)
+	if s == nil || len(into) == 0 || !s.reading.CompareAndSwap(false, true) {
+		return false
+	}
+	defer s.reading.Store(false)
+	began := time.Now()
+	if began.Sub(s.restedAt) > restEvery {
+		s.restedAt = began
+		return false
+	}
+	if s.ring == nil {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&s.ring)), 0); errno != 0 {
+			return false
+		}
+	}
+	defer runtime.KeepAlive(file)
+	var pinner runtime.Pinner // the kernel has the buffer until the event has come
+	pinner.Pin(&into[0])
+	defer pinner.Unpin()
+	request := &struct { // a struct iocb, whose command, 0, is to read
+		_            [2]uint64
+		_, fd        uint32
+		into         *byte
+		size, offset int64
+		_            [2]uint64
+	}{fd: uint32(file.Fd()), into: &into[0], size: int64(len(into)), offset: int64(offset)}
+	pinner.Pin(request)
+	id := uintptr(unsafe.Pointer(s.ring))
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, id, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return false
+	}
+	for s.ring.head.Load() == s.ring.tail.Load() && time.Since(began) < LongestRead {
+	}
+	var event struct{ _, _, result, _ int64 }
+	for {
+		if n, _, _ := unix.Syscall6(unix.SYS_IO_GETEVENTS, id, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0); n == 1 {
+			return event.result == int64(len(into))
+		}
+	}
+}
