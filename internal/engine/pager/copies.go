@@ -138,7 +138,7 @@ func (s *space) commonSets() map[int32]int64 {
 // findCommon marks, once, the pages that have the same block at the same address in two of the originals.
 // Those that a heir inherits, which alone count as loaded so far, are its parent's and no copies. It needs copies.mu.
 func (t *tree) findCommon() {
-	if t.copies.found {
+	if t.copies.found || len(t.pager.originals) < 2 {
 		return
 	}
 	t.copies.found = true
