@@ -77,26 +77,28 @@ func (s *Spinner) Sit(core int) {
 
 // End does nothing for nil.
 func (s *Spinner) End() {
-	if s == nil {
-		return
+	if s != nil {
+		s.standUp()
+		spinners() <- s
 	}
+}
+
+func (s *Spinner) standUp() {
 	if s.cores != nil {
 		_ = unix.SchedSetaffinity(0, s.cores) // it fails only if the thread's cgroup has lost them all
 		s.cores = nil
 		seated.Store(false)
 	}
-	spinners() <- s
 }
 
 // Await reports whether the descriptor has become readable within a moment.
 func (s *Spinner) Await(fd int) bool {
 	ready := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
-	for began := time.Now(); time.Since(began) < longestGap; {
-		if n, _, _ := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 0); n == 1 {
-			return ready.Revents == unix.POLLIN
+	for began := time.Now(); ; {
+		if n, _, _ := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 0); n == 1 || time.Since(began) > longestGap {
+			return n == 1 && ready.Revents == unix.POLLIN
 		}
 	}
-	return false
 }
 
 type spinnerKey struct{}
