@@ -51,7 +51,7 @@ func (t *tree) makeRoom(pages int) error {
 	p, c := t.pager, &t.copies
 	limit := p.opts.MemoryBytes / pageSize
 	step := limit / reckonings
-	if p.opts.Allow == nil || limit == 0 || c.installed.Add(int64(pages)) < c.reckonAt.Load()+step {
+	if p.opts.Allow == nil || limit == 0 || c.installed.Add(int64(pages)) < c.reckonAt.Load()+step || !t.hasSeveral.Load() {
 		return nil
 	}
 	c.mu.Lock()
