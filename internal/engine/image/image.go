@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewell/internal/damage"
 	"tidewell/internal/pace"
 )
@@ -37,17 +39,18 @@ type Options struct {
 type Image struct {
 	Content // read-only
 
-	folder    *folder
-	ref       Ref
-	opts      Options
-	encoded   []byte // Content, as Ref.Digest covers it
-	placement placement
-	layers    []*os.File // in the order of placement.layers
-	hot       hotSet
-	given     givenPages
-	early     early
-	bytesRead atomic.Int64
-	healed    atomic.Int64
+	folder      *folder
+	ref         Ref
+	opts        Options
+	encoded     []byte // Content, as Ref.Digest covers it
+	placement   placement
+	layers      []*os.File // in the order of placement.layers
+	hot         hotSet
+	given       givenPages
+	early       early
+	bytesRead   atomic.Int64
+	healed      atomic.Int64
+	besideTurns *semaphore.Weighted // see LoadBeside
 }
 
 // Open checks the manifest against ref, and that every file is there in full.
@@ -68,6 +71,7 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 }
 
 func (img *Image) open(dir string) (err error) {
+	img.besideTurns = newBesideTurns()
 	if !isName(img.ref.Name) {
 		return fmt.Errorf("%q is not the name of an image", img.ref.Name)
 	}

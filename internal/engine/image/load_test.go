@@ -5,8 +5,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -106,4 +109,28 @@ func TestALayersIndexAgreesWithAListOfOffsets(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLoadsBesideAProcessLeaveItHalfOfTheCores(t *testing.T) {
+	img := newHeap(t, 3000).open(Options{})
+	defer img.Close()
+	var wants []Want
+	for _, e := range img.Memories[0].Extents {
+		wants = append(wants, Want{Extent: e})
+	}
+	var loads sync.WaitGroup
+	var copying, pages atomic.Int64
+	for range 4 {
+		loads.Go(func() {
+			assert.NoError(t, img.LoadBeside(t.Context(), pace.WorkingSet, wants, func(_ int, _ uint64, content []byte) error {
+				assert.LessOrEqual(t, int(copying.Add(1)), max(runtime.NumCPU()/2, 1))
+				time.Sleep(time.Millisecond) // the others would come meanwhile
+				copying.Add(-1)
+				pages.Add(int64(len(content) / PageSize))
+				return nil
+			}))
+		})
+	}
+	loads.Wait()
+	require.EqualValues(t, 4*3000, pages.Load())
 }
