@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
-	"tidewell/internal/engine/urgent"
 	"tidewell/internal/wait"
 )
 
@@ -33,7 +33,7 @@ const (
 
 // growth knows the stacks that are taking memory, or are about to.
 type growth struct {
-	mu     urgent.Mutex // faults take it
+	mu     sync.Mutex
 	spurts map[string]*spurt
 }
 

@@ -2,11 +2,10 @@ package image
 
 import (
 	"bytes"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tidewell/internal/engine/urgent"
 )
 
 const (
@@ -24,9 +23,9 @@ const (
 type slab struct {
 	bytes int
 
-	mu     urgent.Mutex // guards the fields below
-	memory []byte       // nil until the first use
-	lent   []byte       // 1 for each unit that is
+	mu     sync.Mutex // guards the fields below
+	memory []byte     // nil until the first use
+	lent   []byte     // 1 for each unit that is
 	loans  int
 	trim   *time.Timer
 }
