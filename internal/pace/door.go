@@ -33,6 +33,7 @@ const (
 
 // caller is a request or a wake at the door.
 type caller struct {
+	stack   string
 	demand  *demand
 	wake    bool
 	arrived time.Time
@@ -64,6 +65,7 @@ func (s *Scheduler) AdmitRequest(ctx context.Context, stack string) (done func()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		c.demand.leave(c.arrived)
+		d.endWake(stack)
 		d.openDoor(time.Now())
 	}, nil
 }
@@ -91,12 +93,12 @@ func (d *disk) arrive(stack string, c *caller) (held bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	c.demand, c.arrived = d.demandOf(stack, now), now
+	c.stack, c.demand, c.arrived = stack, d.demandOf(stack, now), now
 	if c.wake {
 		c.demand.requestCost = firstRequestCost
 	}
 	if d.hasRoom(c, now, func() bool { return d.isFull(now) }) {
-		c.enter(now)
+		d.letIn(c, now)
 		return false, nil
 	}
 	if !c.wake && c.demand.held > 0 && now.Sub(c.demand.refusedAt) < overloadedFor {
@@ -138,7 +140,7 @@ func (d *disk) openDoor(now time.Time) {
 		waited := now.Sub(c.arrived)
 		switch {
 		case d.hasRoom(c, now, func() bool { return full }):
-			c.enter(now)
+			d.letIn(c, now)
 			c.outcome <- nil
 			full = d.isFull(now)
 		case waited >= longestHold:
@@ -152,11 +154,12 @@ func (d *disk) openDoor(now time.Time) {
 	})
 }
 
-func (c *caller) enter(now time.Time) {
+func (d *disk) letIn(c *caller, now time.Time) {
 	if m := c.demand; !c.wake {
 		m.enter(c.arrived, now)
 	} else if !m.isWaking(now) {
 		m.wokeAt, m.activeAt = c.arrived, now
+		d.chores.beginWake(c.stack, now)
 	}
 }
 

@@ -63,7 +63,7 @@ func benchmarkCycles(b *testing.B, part *capturetest.Part, request func()) {
 		})
 		timed("save", save)
 		timed("kill", part.Kill)
-		require.NoError(b, image.Prune(part.Dir, part.Ref))
+		require.NoError(b, image.Prune(part.Dir, image.Options{}, part.Ref))
 	}
 	reportMedians(b, phases)
 }

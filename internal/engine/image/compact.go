@@ -128,5 +128,5 @@ func compactStep(ctx context.Context, dir string, ref Ref, opts Options) (again 
 	if err := img.folder.Sync(); err != nil {
 		return false, err
 	}
-	return true, img.folder.sweep(func(string) bool { return true })
+	return true, img.folder.sweep(opts, func(string) bool { return true })
 }

@@ -173,7 +173,7 @@ func unpackHot(ctx context.Context, img *Image, index int) (Pages, error) {
 }
 
 func (h *heap) tidyUp(dir string) {
-	require.NoError(h.t, Prune(dir, h.ref))
+	require.NoError(h.t, Prune(dir, Options{}, h.ref))
 	require.NoError(h.t, Compact(h.t.Context(), dir, h.ref, Options{}))
 }
 
@@ -312,13 +312,13 @@ func TestNothingIsDeletedUnderAnOpenImage(t *testing.T) {
 	h.change(900)
 	img := h.open(Options{})
 	before, _ := files(t, h.dir, "")
-	require.NoError(t, Prune(h.dir))
+	require.NoError(t, Prune(h.dir, Options{}))
 	require.NoError(t, Compact(t.Context(), h.dir, h.ref, Options{}))
 	after, _ := files(t, h.dir, "")
 	require.Equal(t, before, after)
 
 	img.Close()
-	require.NoError(t, Prune(h.dir))
+	require.NoError(t, Prune(h.dir, Options{}))
 	after, _ = files(t, h.dir, "")
 	require.Empty(t, after)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Prune removes all but the given images from dir. While the folder is in use it does nothing.
-func Prune(dir string, keep ...Ref) error {
+func Prune(dir string, opts Options, keep ...Ref) error {
 	f, err := openFolder(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -23,7 +23,7 @@ func Prune(dir string, keep ...Ref) error {
 	if !f.tryExclusive() {
 		return nil
 	}
-	err = f.sweep(func(name string) bool {
+	err = f.sweep(opts, func(name string) bool {
 		return slices.ContainsFunc(keep, func(r Ref) bool { return r.Name == name })
 	})
 	if err != nil {
@@ -84,7 +84,7 @@ func (f *folder) addFilesOf(name string, files map[string]bool) error {
 }
 
 // sweep removes every file that no kept image needs. It needs the exclusive lock, and gives it up.
-func (f *folder) sweep(keep func(name string) bool) error {
+func (f *folder) sweep(opts Options, keep func(name string) bool) error {
 	entries, err := os.ReadDir(f.Name())
 	if err != nil {
 		return err
@@ -101,10 +101,7 @@ func (f *folder) sweep(keep func(name string) bool) error {
 		if needed[e.Name()] || e.IsDir() {
 			continue
 		}
-		// Freeing a large file takes long. Holding it open puts that off until a wake can get the lock.
-		if fd, err := unix.Open(f.path(e.Name()), unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
-			defer unix.Close(fd)
-		}
+		defer opts.Pace.FreeLater(f.path(e.Name()))() // by when a wake can get the lock
 		err = errors.Join(err, os.Remove(f.path(e.Name())))
 	}
 	return errors.Join(err, unix.Flock(int(f.Fd()), unix.LOCK_UN))

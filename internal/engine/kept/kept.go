@@ -205,7 +205,7 @@ func (s *Store) write(digest Digest, source io.Reader, neededBytes int64) error 
 	}
 	defer os.Remove(file.Name())
 	_, err = io.Copy(file, io.LimitReader(source, maxCopyBytes))
-	if err = errors.Join(err, file.Chmod(0o555), file.Sync()); err == nil {
+	if err = errors.Join(err, file.Chmod(0o555), s.pace.SyncNew(file)); err == nil {
 		err = check(file, digest)
 	}
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // it may never be read

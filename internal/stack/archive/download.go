@@ -75,7 +75,7 @@ func (l Lineage) Fetch(ctx context.Context, id app.ID, number uint64, bundles *b
 	defer bundles.Discard(dir)
 	fetched := Copy{Release: newest.Release, Volumes: map[app.Part]*volume.Store{}}
 	for _, part := range ledger.PointParts {
-		if fetched.Volumes[part], err = volume.Open(filepath.Join(dir, string(part)), volume.Options{}); err != nil {
+		if fetched.Volumes[part], err = volume.Open(filepath.Join(dir, string(part)), volume.Options{Pace: bundles.Pace}); err != nil {
 			return err
 		}
 		defer fetched.Volumes[part].Close()

@@ -63,7 +63,7 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 		loans.linkOnlyIfMasked(dir, s.lineageOf(digest).parent)
 		files, err := s.mendFiles(ctx, digest, dir, loans)
 		if err == nil {
-			files, err = mendMasks(dir, files)
+			files, err = s.mendMasks(dir, files)
 		}
 		if err == nil {
 			_ = os.WriteFile(mark, nil, 0o600) // without it the next check only comes sooner
@@ -78,7 +78,7 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 }
 
 // mendMasks returns the mended paths, with the masks' folder if only that was damaged.
-func mendMasks(dir string, mended []string) ([]string, error) {
+func (s *Store) mendMasks(dir string, mended []string) ([]string, error) {
 	changed, err := mask.Update(dir, mended)
 	if err != nil || !changed {
 		return mended, err
@@ -86,7 +86,7 @@ func mendMasks(dir string, mended []string) ([]string, error) {
 		mended = []string{mask.FolderName}
 	}
 	masks, _ := mask.Of(dir)
-	return mended, syncTree(masks, nil)
+	return mended, s.syncTree(masks, nil)
 }
 
 // ArrivedWithin reports whether this node has had the bundle for less than that time.
@@ -166,7 +166,7 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string, loans loans) 
 	if err != nil {
 		return nil, err
 	}
-	return slices.Sorted(maps.Keys(damaged)), syncTree(dir, nil)
+	return slices.Sorted(maps.Keys(damaged)), s.syncTree(dir, nil)
 }
 
 // replace puts an entry in the place of a damaged one, in one step unless one of them is a folder.

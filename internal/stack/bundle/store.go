@@ -190,7 +190,7 @@ func (s *Store) put(archive io.Reader, want string, room *room, find finder) (di
 // replaceArchive takes a copy that has just been verified, since the stored one may be damaged.
 func (s *Store) replaceArchive(file *os.File, digest string) error {
 	home := filepath.Join(s.bundles, digest)
-	if err := file.Sync(); err != nil {
+	if err := s.Pace.SyncNew(file); err != nil {
 		return fmt.Errorf("sync release: %w", err)
 	}
 	if err := os.Rename(file.Name(), filepath.Join(home, archiveName)); err != nil {
@@ -200,7 +200,7 @@ func (s *Store) replaceArchive(file *os.File, digest string) error {
 }
 
 func (s *Store) publish(work, digest string, durable map[string]bool) error {
-	if err := errors.Join(os.Chmod(work, 0o755), syncTree(work, durable)); err != nil {
+	if err := errors.Join(os.Chmod(work, 0o755), s.syncTree(work, durable)); err != nil {
 		return fmt.Errorf("sync release: %w", err)
 	}
 	// Losing the race to an identical bundle is as good as winning it.

@@ -67,6 +67,7 @@ func (m *Machine) Volume(part app.Part) (*volume.Store, error) {
 		},
 		OnDamage: func(err error) { m.set.hooks().Damaged(m.id, err) },
 		Reads:    &m.reads,
+		Pace:     m.set.Pace,
 		Stock:    stock,
 	})
 	if state := m.State(); err == nil && store.Index() < *state.written(part) {

@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/pace"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/volume"
 )
@@ -33,6 +34,8 @@ type Set struct {
 	LevelOf func(peer.ID) format.Level
 	// Stock, if set before the first Open, has the blocks of an empty database.
 	Stock *volume.Stock
+	// Pace, if set before the first Open, is that of the volumes.
+	Pace *pace.Scheduler
 
 	attached atomic.Pointer[Hooks]
 	loaded   sync.Map // folder to *Machine

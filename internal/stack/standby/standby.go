@@ -198,7 +198,7 @@ func (c *Copier) tidyAfter(ctx context.Context, name imageName) error {
 		return err
 	}
 	dir := c.ImageDir(name.ID, name.Part)
-	if err := image.Prune(dir, append(needs.Images(name.Part), name.Ref, name.Beside)...); err != nil {
+	if err := image.Prune(dir, c.imageOptions(name.ID), append(needs.Images(name.Part), name.Ref, name.Beside)...); err != nil {
 		return err
 	}
 	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))

@@ -77,7 +77,7 @@ func openBlocks(path string) (*os.File, error) {
 }
 
 func (o Options) newFile(file *os.File, space cow.Space) *cow.File {
-	blocks := cow.NewFile(file, space, o.Reads)
+	blocks := cow.NewFile(file, space, o.Reads, o.Pace)
 	if o.Stock != nil {
 		blocks.Catalog = o.Stock.find
 	}

@@ -159,8 +159,9 @@ func (s *Store) patch(r io.Reader, h header) error {
 		return readBody(r, func([]byte) error { return nil })
 	}
 	sections, take := &historyReader{}, (*state).applyChange
+	var file *cow.File
 	err := s.advance(h.index, func(st *state) error {
-		if h.inSections {
+		if file = st.file; h.inSections {
 			st.Index, take = had, sections.take // each moves it on
 			return nil
 		}
@@ -171,9 +172,9 @@ func (s *Store) patch(r io.Reader, h header) error {
 	if err != nil {
 		return err
 	}
-	err = readBody(r, func(frame []byte) error {
+	err = readBody(r, keepingUp(file, func(frame []byte) error {
 		return s.change(func(st *state) error { return take(st, frame) })
-	})
+	}))
 	return s.change(func(st *state) error { return cmp.Or(err, sections.end(st, h.index)) })
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"tidewell/internal/store/volume/cow"
 )
 
 func readFrame(r io.Reader) ([]byte, error) {
@@ -63,6 +65,14 @@ func readBody(r io.Reader, take func(frame []byte) error) error {
 	}
 }
 
+// keepingUp has what take stores go to the disk as it comes, and not all at once in the end.
+func keepingUp(file *cow.File, take func(frame []byte) error) func([]byte) error {
+	return func(frame []byte) error {
+		file.KeepUp()
+		return take(frame)
+	}
+}
+
 func (st *state) applyFrame(frame []byte) error {
 	ops, err := decodeBatch(frame)
 	if err != nil {
@@ -79,10 +89,10 @@ func (st *state) receive(r io.Reader) error {
 	}
 	if !h.inSections {
 		st.Index, st.file.Now, st.LastInode = h.index, uint32(h.index), h.lastInode
-		return readBody(r, st.applyFrame)
+		return readBody(r, keepingUp(st.file, st.applyFrame))
 	}
 	var sections historyReader
-	err = readBody(r, func(frame []byte) error { return sections.take(st, frame) })
+	err = readBody(r, keepingUp(st.file, func(frame []byte) error { return sections.take(st, frame) }))
 	return cmp.Or(err, sections.end(st, h.index))
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"tidewell/internal/pace"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/store/volume/cow"
 	"tidewell/internal/wait"
@@ -27,6 +28,8 @@ type Options struct {
 	OnDamage func(error)
 	// Reads times the reads of the disk.
 	Reads *wait.Calls
+	// Pace, if set, gives turns to the writing of checkpoints and copies.
+	Pace *pace.Scheduler
 	// Stock, if set, is on the same disk.
 	Stock *Stock
 }

@@ -181,7 +181,7 @@ func (p *Part) Sleep() {
 	p.t.Helper()
 	require.NoError(p.t, p.Save(p.Freeze()))
 	p.Kill()
-	require.NoError(p.t, image.Prune(p.Dir, p.Ref))
+	require.NoError(p.t, image.Prune(p.Dir, image.Options{}, p.Ref))
 }
 
 // RestoreOptions returns the options with which Wake restores the program.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/pace"
 	"tidewell/internal/store/statefile"
 )
 
@@ -77,7 +78,9 @@ func WriteFile(fsys FS, path string, data []byte) error {
 }
 
 // OS is the real file system.
-type OS struct{}
+type OS struct {
+	Pace *pace.Scheduler // frees large files; may be nil
+}
 
 type osFile struct{ *os.File }
 
@@ -125,7 +128,7 @@ func (OS) Swap(a, b string) error {
 }
 
 // RemoveAll implements FS.
-func (OS) RemoveAll(path string) error { return os.RemoveAll(path) }
+func (o OS) RemoveAll(path string) error { return o.Pace.RemoveAll(path) }
 
 // SyncDir implements FS.
 func (OS) SyncDir(dir string) error { return statefile.SyncDir(dir) }

@@ -8,7 +8,7 @@
 //	frozen   reached by a checkpoint, snapshot or point, and by the live trees
 //	retired  was frozen and has been replaced; free once none of those reaches it
 //
-// The caller serialises all calls, except Read, Needed, Mend, Sync and Warm.
+// The caller serialises all calls, except Read, Needed, Mend, KeepUp, Sync and Warm.
 package cow
 
 import (
@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/failpoint"
+	"tidewell/internal/pace"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
@@ -71,6 +72,7 @@ type File struct {
 
 	file  *os.File
 	reads *wait.Calls
+	dirty *pace.Dirty
 	hot   hotList
 
 	used        bitmap // all that are not free
@@ -88,11 +90,12 @@ type File struct {
 	queuedSlot uint64
 }
 
-// NewFile takes over file, whose last checkpoint recorded space. Its reads are timed in reads, which may be nil.
-func NewFile(file *os.File, space Space, reads *wait.Calls) *File {
+// NewFile takes over file, whose last checkpoint recorded space. Its reads are timed in reads,
+// and its writes reach the disk in pacer's turns. Either may be nil.
+func NewFile(file *os.File, space Space, reads *wait.Calls, pacer *pace.Scheduler) *File {
 	// Neighbouring slots are seldom related, and the kernel reads ahead in the mount above.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
-	f := &File{file: file, reads: reads, live: space.Used, kept: space.Kept}
+	f := &File{file: file, reads: reads, dirty: pacer.Dirty(pace.Flush, file), live: space.Used, kept: space.Kept}
 	f.live.set(0)
 	f.saved = union(f.live, f.kept)
 	f.used = bytes.Clone(f.saved)
@@ -218,6 +221,7 @@ func (f *File) free(slot uint64) {
 // Drain hands queued blocks to the kernel. Until then Read does not see them.
 func (f *File) Drain() error {
 	_, err := f.file.WriteAt(f.queued, int64(f.queuedSlot)*BlockBytes)
+	f.dirty.Add(int64(f.queuedSlot)*BlockBytes, len(f.queued))
 	f.queued = f.queued[:0]
 	if err != nil {
 		return fmt.Errorf("write blocks: %w", err)
@@ -225,9 +229,12 @@ func (f *File) Drain() error {
 	return nil
 }
 
+// KeepUp has the drained blocks written behind a caller that adds many, so that little is left for Sync.
+func (f *File) KeepUp() { f.dirty.KeepUp() }
+
 // Sync makes drained blocks durable.
 func (f *File) Sync() error {
-	if err := f.file.Sync(); err != nil {
+	if err := f.dirty.Sync(); err != nil {
 		return fmt.Errorf("sync blocks: %w", err)
 	}
 	return nil

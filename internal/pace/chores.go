@@ -1,0 +1,103 @@
+package pace
+
+import (
+	"slices"
+	"time"
+)
+
+// Chores are the disk's work that no wake waits for. See journal/design/bulk-beside-wakes.md.
+const (
+	// backgroundShare is the part of the disk and the processors that the background gets while others use them.
+	backgroundShare = 10
+	// backgroundCPU is what the background spends on each MB that it moves: finding, packing and checking pages.
+	backgroundCPU = 4 * time.Millisecond
+	// The background makes way for a wake from its admission to its first answer, for up to wakeTime.
+	// It then stands still altogether, but only once in each stillEvery.
+	wakeTime, stillEvery = 500 * time.Millisecond, 2 * time.Second
+	// starvedAfter is how long a chore waits behind wakes' reads that fill the lane.
+	starvedAfter = 100 * time.Millisecond
+)
+
+// chores is guarded by disk.mu.
+type chores struct {
+	inFlightCost   int64
+	backgroundBusy int
+	backgroundAt   time.Time  // when the background has its next turn, if others are active
+	stillAt        time.Time  // when it last began to stand still
+	fedAt          time.Time  // when a starved chore last had a turn
+	wakes          []activity // that have yet to answer, oldest first
+}
+
+func (r *request) isChore() bool { return r.class >= ColdStart }
+
+func (c *chores) start(r *request) {
+	if r.isChore() {
+		c.inFlightCost += int64(r.cost())
+	}
+	if r.class >= Load {
+		c.backgroundBusy++
+	}
+}
+
+func (d *disk) endChore(r *request, now time.Time) {
+	c := &d.chores
+	if c.inFlightCost -= int64(r.cost()); r.class >= Load {
+		c.backgroundBusy--
+		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
+		c.backgroundAt = now.Add(min(used*(backgroundShare-1), time.Second))
+	}
+}
+
+func (c *chores) beginWake(stack string, now time.Time) {
+	c.wakes = slices.DeleteFunc(c.wakes, func(w activity) bool { return now.Sub(w.at) > wakeTime })
+	if c.wakes = append(c.wakes, activity{stack, now}); now.Sub(c.stillAt) >= stillEvery {
+		c.stillAt = now
+	}
+}
+
+// endWake needs d.mu.
+func (d *disk) endWake(stack string) {
+	c := &d.chores
+	if i := slices.IndexFunc(c.wakes, func(w activity) bool { return w.stack == stack }); i >= 0 {
+		c.wakes = slices.Delete(c.wakes, i, i+1)
+		d.grantIn(&d.bulk, time.Now())
+	}
+}
+
+// turnOf returns when a stack's background work may start, as things stand. It does not
+// make way for that stack itself: loading the rest is what ends its faults.
+func (d *disk) turnOf(stack string) time.Time {
+	c, quiet := &d.chores, d.quietFrom(stack)
+	for _, w := range slices.Backward(c.wakes) {
+		if w.stack != stack {
+			quiet = later(quiet, w.at.Add(wakeTime))
+			break
+		}
+	}
+	if shared := later(c.backgroundAt, c.stillAt.Add(wakeTime)); c.backgroundBusy == 0 && shared.Before(quiet) {
+		return shared
+	}
+	return quiet
+}
+
+// grantStarved lets one chore into a lane that more urgent reads keep full. It needs d.mu.
+func (d *disk) grantStarved(now time.Time) {
+	waiting, oldest := d.bulk.waiting, -1
+	for i := len(waiting) - 1; i >= 0 && waiting[i].isChore() && d.chores.inFlightCost == 0; i-- {
+		r := waiting[i]
+		if now.Sub(r.arrived) >= starvedAfter && (oldest < 0 || r.arrived.Before(waiting[oldest].arrived)) && (r.class < Load || !d.turnOf(r.stack).After(now)) {
+			oldest = i
+		}
+	}
+	if oldest >= 0 && now.Sub(d.chores.fedAt) >= starvedAfter {
+		d.chores.fedAt = now
+		d.grant(&d.bulk, oldest, now)
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
