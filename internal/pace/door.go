@@ -19,11 +19,15 @@ const (
 	// waits for one page at a time, so fewer would leave the disk idle.
 	leastRequests = 2
 	leastStacks   = 3
+	// A wake that was let in takes so many requests with it, whatever the backlog: half a page is no answer.
+	pageLoadRequests = 8
 	// A hold leaves time for a heavy request, beside two others, to end within answerWithin. So
 	// a fast disk holds for about 3 s, which outlasts an app's full collection, and a slow one for leastHold.
 	answerWithin = 4 * time.Second
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
 	leastHold    = time.Second
+	// A wake's hold leaves time for the backlog and a page load, so even a slow disk holds it for almost 3 s.
+	pageLoadCost = leastStacks * pageLoadRequests * firstRequestCost
 	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
 	stallHold = 3 * time.Second
 	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
@@ -136,6 +140,7 @@ func (d *disk) openDoor(now time.Time) {
 	if now.Sub(d.speed.stalledAt) < stallHold {
 		longestHold = max(longestHold, stallHold)
 	}
+	wakesHold := max(longestHold, answerWithin-nodeBacklog-d.timeFor(pageLoadCost*(1-d.speed.pressure), now))
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
 		switch {
@@ -143,7 +148,7 @@ func (d *disk) openDoor(now time.Time) {
 			d.letIn(c, now)
 			c.outcome <- nil
 			full = d.isFull(now)
-		case waited >= longestHold:
+		case waited >= longestHold && (!c.wake || waited >= wakesHold):
 			c.demand.refusedAt = now
 			c.outcome <- fmt.Errorf("%w: the disk had no room for %v", ErrBusy, waited.Round(time.Millisecond))
 		default:
@@ -167,6 +172,9 @@ func (d *disk) letIn(c *caller, now time.Time) {
 // An app that works from memory needs no room, nor does a wake that has been given it.
 func (d *disk) hasRoom(c *caller, now time.Time, nodeIsFull func() bool) bool {
 	m, own := c.demand, c.demand.backlog(now)
+	if m.isWaking(now) && len(m.open) < pageLoadRequests {
+		return true
+	}
 	if !c.wake && m.pending >= leastRequests && own >= requestOverheadBytes && d.timeFor(own, now) > nodeBacklog/2 {
 		return false
 	}

@@ -140,6 +140,37 @@ func TestAFastDiskHoldsRequestsThroughAStallOfItsOwn(t *testing.T) {
 	})
 }
 
+func TestAWakeThatWasLetInIsAnsweredWhole(t *testing.T) {
+	for name, stall := range map[string]time.Duration{"a slow disk": 0, "a stall": 3500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			tr := newTraffic(t, 1000+29000*min(int(stall), 1))
+			tr.send("earlier", 100)
+			tr.sending.Wait()
+			tr.freeAt = time.Now().Add(stall)
+			tr.send("app", 1200) // the others need the same pages
+			time.Sleep(100 * time.Millisecond)
+			for range 5 {
+				tr.send("app", 20)
+			}
+			tr.sending.Wait()
+			require.Empty(t, tr.refused, name)
+			require.Less(t, slices.Max(tr.answered), answerWithin, name)
+		})
+	}
+}
+
+func TestASlowDiskRefusesNoWakeThatItCanAnswerInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 3000)
+		for i := range 40 { // 2.7 s of the disk
+			tr.send(strconv.Itoa(i), 200)
+			time.Sleep(10 * time.Millisecond)
+		}
+		tr.sending.Wait()
+		require.Empty(t, tr.refused)
+	})
+}
+
 func TestStreamsDoNotShutTheDoor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTwoSlots()
