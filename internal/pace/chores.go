@@ -1,9 +1,6 @@
 package pace
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Chores are the disk's work that no wake waits for. See journal/design/bulk-beside-wakes.md.
 const (
@@ -22,10 +19,8 @@ const (
 type chores struct {
 	inFlightCost   int64
 	backgroundBusy int
-	backgroundAt   time.Time  // when the background has its next turn, if others are active
-	stillAt        time.Time  // when it last began to stand still
-	fedAt          time.Time  // when a starved chore last had a turn
-	wakes          []activity // that have yet to answer, oldest first
+	backgroundAt   time.Time // when the background has its next turn, if others are active
+	fedAt          time.Time // when a starved chore last had a turn
 }
 
 func (r *request) isChore() bool { return r.class >= ColdStart }
@@ -48,33 +43,13 @@ func (d *disk) endChore(r *request, now time.Time) {
 	}
 }
 
-func (c *chores) beginWake(stack string, now time.Time) {
-	c.wakes = slices.DeleteFunc(c.wakes, func(w activity) bool { return now.Sub(w.at) > wakeTime })
-	if c.wakes = append(c.wakes, activity{stack, now}); now.Sub(c.stillAt) >= stillEvery {
-		c.stillAt = now
-	}
-}
-
-// endWake needs d.mu.
-func (d *disk) endWake(stack string) {
-	c := &d.chores
-	if i := slices.IndexFunc(c.wakes, func(w activity) bool { return w.stack == stack }); i >= 0 {
-		c.wakes = slices.Delete(c.wakes, i, i+1)
-		d.grantIn(&d.bulk, time.Now())
-	}
-}
-
 // turnOf returns when a stack's background work may start, as things stand. It does not
 // make way for that stack itself: loading the rest is what ends its faults.
-func (d *disk) turnOf(stack string) time.Time {
-	c, quiet := &d.chores, d.quietFrom(stack)
-	for _, w := range slices.Backward(c.wakes) {
-		if w.stack != stack {
-			quiet = later(quiet, w.at.Add(wakeTime))
-			break
-		}
-	}
-	if shared := later(c.backgroundAt, c.stillAt.Add(wakeTime)); c.backgroundBusy == 0 && shared.Before(quiet) {
+func (d *disk) turnOf(stack tag, now time.Time) time.Time {
+	b := d.board.Load()
+	quiet := later(d.quietFrom(stack, now), b.wakeBesides(stack, now).Add(wakeTime))
+	shared := later(d.chores.backgroundAt, b.timeOf(b.stillAt.Load(), now).Add(wakeTime))
+	if d.chores.backgroundBusy == 0 && shared.Before(quiet) {
 		return shared
 	}
 	return quiet
@@ -85,7 +60,7 @@ func (d *disk) grantStarved(now time.Time) {
 	waiting, oldest := d.bulk.waiting, -1
 	for i := len(waiting) - 1; i >= 0 && waiting[i].isChore() && d.chores.inFlightCost == 0; i-- {
 		r := waiting[i]
-		if now.Sub(r.arrived) >= starvedAfter && (oldest < 0 || r.arrived.Before(waiting[oldest].arrived)) && (r.class < Load || !d.turnOf(r.stack).After(now)) {
+		if now.Sub(r.arrived) >= starvedAfter && (oldest < 0 || r.arrived.Before(waiting[oldest].arrived)) && (r.class < Load || !d.turnOf(r.tag, now).After(now)) {
 			oldest = i
 		}
 	}

@@ -26,8 +26,8 @@ const (
 	answerWithin = 4 * time.Second
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
 	leastHold    = time.Second
-	// A wake's hold leaves time for the backlog and a page load, so even a slow disk holds it for almost 3 s.
-	pageLoadCost = leastStacks * pageLoadRequests * firstRequestCost
+	// On that slow disk, a wake that was held for leastWakeHold still ends a heavy request within 5 s.
+	leastWakeHold = 2 * time.Second
 	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
 	stallHold = 3 * time.Second
 	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
@@ -69,7 +69,7 @@ func (s *Scheduler) AdmitRequest(ctx context.Context, stack string) (done func()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		c.demand.leave(c.arrived)
-		d.endWake(stack)
+		d.board.Load().endWake(tagOf(stack))
 		d.openDoor(time.Now())
 	}, nil
 }
@@ -140,7 +140,6 @@ func (d *disk) openDoor(now time.Time) {
 	if now.Sub(d.speed.stalledAt) < stallHold {
 		longestHold = max(longestHold, stallHold)
 	}
-	wakesHold := max(longestHold, answerWithin-nodeBacklog-d.timeFor(pageLoadCost*(1-d.speed.pressure), now))
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
 		switch {
@@ -148,7 +147,7 @@ func (d *disk) openDoor(now time.Time) {
 			d.letIn(c, now)
 			c.outcome <- nil
 			full = d.isFull(now)
-		case waited >= longestHold && (!c.wake || waited >= wakesHold):
+		case waited >= longestHold && (!c.wake || waited >= leastWakeHold):
 			c.demand.refusedAt = now
 			c.outcome <- fmt.Errorf("%w: the disk had no room for %v", ErrBusy, waited.Round(time.Millisecond))
 		default:
@@ -164,7 +163,7 @@ func (d *disk) letIn(c *caller, now time.Time) {
 		m.enter(c.arrived, now)
 	} else if !m.isWaking(now) {
 		m.wokeAt, m.activeAt = c.arrived, now
-		d.chores.beginWake(c.stack, now)
+		d.board.Load().beginWake(tagOf(c.stack), now)
 	}
 }
 

@@ -162,7 +162,7 @@ func TestAWakeThatWasLetInIsAnsweredWhole(t *testing.T) {
 func TestASlowDiskRefusesNoWakeThatItCanAnswerInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tr := newTraffic(t, 3000)
-		for i := range 40 { // 2.7 s of the disk
+		for i := range 36 { // 2.4 s of the disk
 			tr.send(strconv.Itoa(i), 200)
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -16,7 +16,7 @@ func TestAFaultNeedsNoLockWhileItsLaneHasRoom(t *testing.T) {
 		done()
 	}
 	s.disk.mu.Unlock()
-	require.Equal(t, "a", s.disk.urgent[0].stack, "it is counted all the same")
+	require.Equal(t, tagOf("a"), tag(s.disk.board.Load().urgent[0].Load()), "it is counted all the same")
 	require.Zero(t, s.disk.faults.inFlightCost.Load())
 	require.Empty(t, s.disk.faults.running)
 }
