@@ -44,10 +44,11 @@ func (d *disk) endChore(r *request, now time.Time) {
 }
 
 // turnOf returns when a stack's background work may start, as things stand. It does not
-// make way for that stack itself: loading the rest is what ends its faults.
+// make way for that stack itself: loading the rest is what ends its faults. It also makes way while the logs' syncs are late.
 func (d *disk) turnOf(stack tag, now time.Time) time.Time {
 	b := d.board.Load()
 	quiet := later(d.quietFrom(stack, now), b.wakeBesides(stack, now).Add(wakeTime))
+	quiet = later(quiet, d.syncs.hinderedUntil(now, d.processors.pressure()))
 	shared := later(d.chores.backgroundAt, b.timeOf(b.stillAt.Load(), now).Add(wakeTime))
 	if d.chores.backgroundBusy == 0 && shared.Before(quiet) {
 		return shared

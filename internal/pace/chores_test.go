@@ -3,10 +3,13 @@ package pace
 import (
 	"context"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -83,4 +86,60 @@ func TestAChoreThatHangsHoldsUpNoWorkingSetAndIsNoSlowDisk(t *testing.T) {
 		s.turnOrGo(Flush, pieceBytes)()
 		require.Equal(t, longestBlindWait, time.Since(began), "nor a checkpoint, for long")
 	})
+}
+
+func TestBulkWritesDoNotRunAheadOfWhatTheDiskSustains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sustained = 80 * megabyte
+		s := newTwoSlots()
+		var cached, most atomic.Int64
+		s.unflushed.flush = func() {
+			bytes := cached.Load()
+			most.Store(max(most.Load(), bytes))
+			time.Sleep(time.Duration(bytes) * time.Second / sustained)
+			most.Store(max(most.Load(), cached.Add(-bytes)+bytes))
+		}
+		began := time.Now()
+		var writers sync.WaitGroup
+		for range 5 {
+			writers.Go(func() {
+				for range 160 {
+					time.Sleep(time.Millisecond)
+					cached.Add(megabyte / 2)
+					assert.NoError(t, s.Wrote(t.Context(), megabyte/2))
+				}
+			})
+		}
+		writers.Wait()
+		require.Less(t, most.Load(), int64(3*flushAfterBytes))
+		require.InEpsilon(t, 5*time.Second, time.Since(began), 0.1, "the disk is kept busy")
+		time.Sleep(time.Second)
+	})
+}
+
+func TestTheBackgroundMakesWayWhileTheLogsSyncsAreLate(t *testing.T) {
+	const speed = 250 * megabyte
+	shareBeside := func(usual, later time.Duration) (share float64) {
+		synctest.Test(t, func(t *testing.T) {
+			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: speed}
+			commit := func(takes time.Duration) {
+				defer d.scheduler.Syncing()()
+				time.Sleep(takes)
+			}
+			commit(usual)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			total := d.load(ctx, Background, "saving")
+			for ctx.Err() == nil {
+				commit(later)
+				time.Sleep(100 * time.Millisecond)
+			}
+			share = float64(total()) / speed / 2
+		})
+		return share
+	}
+	require.InDelta(t, 1.0/backgroundShare, shareBeside(time.Millisecond, 50*time.Millisecond), 0.03)
+	require.InDelta(t, 1.0/backgroundShare, shareBeside(time.Millisecond, time.Minute), 0.03)
+	require.Greater(t, shareBeside(time.Millisecond, 5*time.Millisecond), 0.9)
+	require.Greater(t, shareBeside(40*time.Millisecond, 50*time.Millisecond), 0.9, "such a disk is never quicker")
 }

@@ -113,6 +113,7 @@ func (d *Dirty) writeBack(runs []run) {
 		if done(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 			d.failure = &os.PathError{Op: "write back", Path: d.file.Name(), Err: err}
 		}
+		_ = d.scheduler.Wrote(context.Background(), p.bytes)
 	}
 }
 

@@ -27,8 +27,10 @@ func (r Ref) IsZero() bool { return r == Ref{} }
 
 // Options say on whose account the disk is used, and where damaged blocks come from.
 type Options struct {
-	Pace  *pace.Scheduler // may be nil
-	Stack string          // the key under which Pace counts this work
+	Pace *pace.Scheduler // may be nil
+	// Dispensable says that nobody waits for what is written, which then leaves as much of the disk free as it takes.
+	Dispensable bool
+	Stack       string // the key under which Pace counts this work
 	// FetchBlock returns what ReadBlock returns on a node that holds another copy. It may be nil.
 	FetchBlock func(ctx context.Context, ref Ref, id BlockID) ([]byte, error)
 }

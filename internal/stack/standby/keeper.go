@@ -42,6 +42,8 @@ type KeeperOptions struct {
 	NoStandby bool
 	// Cramped, if set, reports whether a node is short of room.
 	Cramped func(peer.ID) bool
+	// DiskFree, if set, returns a node's free bytes, or 0 if that is not known.
+	DiskFree func(peer.ID) int64
 	// Platform, if set, returns a node's platform, or zero if that is not known.
 	Platform func(peer.ID) platform.Platform
 	// RedisLoads is that of host.Host.
@@ -173,7 +175,7 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State) *upkeep {
 	ctx, cancel := context.WithCancel(k.ctx)
 	job := &upkeep{cancel, make(chan struct{}), make(chan struct{})}
 	k.background.Go(func() {
-		err := k.PushToStandby(ctx, id, state)
+		err := k.PushToStandby(context.WithValue(ctx, spareKey{}, !k.HasLeft(id)), id, state)
 		if close(job.copied); !k.HasLeft(id) {
 			err = errors.Join(err, k.Copies.Compact(ctx, id, state.Sealed))
 		}

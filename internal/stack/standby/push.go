@@ -47,13 +47,14 @@ func (k *Keeper) canRun(node peer.ID, state ledger.State) bool {
 }
 
 // pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.
-// One whose log lags comes last: it could not wake the images until it has caught up.
+// Failing that it is the one with more room. One whose log lags comes last: it could not wake the images until it has caught up.
 func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	last := k.notesOn(id).standby.node
 	nodes := slices.DeleteFunc(k.OtherReplicas(id), func(node peer.ID) bool { return k.NoStandby || !k.canRun(node, state) })
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}
+	k.putRoomierFirst(nodes)
 	for _, node := range []peer.ID{state.Former, last} {
 		if at := slices.Index(nodes, node); at >= 0 {
 			nodes[0], nodes[at] = node, nodes[0]
@@ -67,6 +68,16 @@ func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	}
 	lagging := slices.DeleteFunc(k.Groups.Lagging(directory.GroupID(id)), func(node peer.ID) bool { return !slices.Contains(nodes, node) })
 	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
+}
+
+// putRoomierFirst wants a clear lead, or a burst of saves would all go to one node.
+func (k *Keeper) putRoomierFirst(nodes []peer.ID) {
+	if len(nodes) < 2 || k.DiskFree == nil {
+		return
+	}
+	if free := k.DiskFree(nodes[0]); free > 0 && free < k.DiskFree(nodes[1])/5*4 {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
 }
 
 // withRoom keeps the stand-ins for a zone's standbys from filling the other disks. A home that leaves takes any.

@@ -74,7 +74,12 @@ type copyHeader struct {
 	// Which blocks the sender can send packed.
 	PacksHot bool `cbor:"6,keyasint,omitempty"`
 	PacksAll bool `cbor:"7,keyasint,omitempty"`
+	// Spare says that the sender stays, with its own images.
+	Spare bool `cbor:"9,keyasint,omitempty"`
 }
+
+// spareKey marks the context of a Spare copy.
+type spareKey struct{}
 
 func (h copyHeader) packing() image.Packing {
 	switch {
@@ -119,7 +124,7 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
-	header, err := cbor.Marshal(copyHeader{imageName: name, Hurried: c.Pace.Hurried(string(name.ID)), PacksHot: true, PacksAll: true})
+	header, err := cbor.Marshal(copyHeader{imageName: name, Hurried: c.Pace.Hurried(string(name.ID)), PacksHot: true, PacksAll: true, Spare: ctx.Value(spareKey{}) == true})
 	if err != nil {
 		return err
 	}
@@ -208,7 +213,9 @@ func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader)
 	if asked.Hurried {
 		defer c.Pace.Hurry(string(asked.ID))()
 	}
-	return image.Receive(ctx, conn, asked.packing(), c.ImageDir(asked.ID, asked.Part), asked.Ref, c.imageOptions(asked.ID))
+	opts := c.imageOptions(asked.ID)
+	opts.Dispensable = asked.Spare && !asked.Hurried
+	return image.Receive(ctx, conn, asked.packing(), c.ImageDir(asked.ID, asked.Part), asked.Ref, opts)
 }
 
 // awaitTurn waits for another copy of the same image, whose files would have the same names.
