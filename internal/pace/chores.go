@@ -11,6 +11,7 @@ const (
 	// The background makes way for a wake from its admission to its first answer, for up to wakeTime.
 	// It then stands still altogether, but only once in each stillEvery.
 	wakeTime, stillEvery = 500 * time.Millisecond, 2 * time.Second
+	longestRest          = time.Second
 	// starvedAfter is how long a chore waits behind wakes' reads that fill the lane.
 	starvedAfter = 100 * time.Millisecond
 )
@@ -20,6 +21,7 @@ type chores struct {
 	inFlightCost   int64
 	backgroundBusy int
 	backgroundAt   time.Time // when the background has its next turn, if others are active
+	restsUntil     time.Time // and before which it has none in any case
 	fedAt          time.Time // when a starved chore last had a turn
 }
 
@@ -39,21 +41,36 @@ func (d *disk) endChore(r *request, now time.Time) {
 	if c.inFlightCost -= int64(r.cost()); r.class >= Load {
 		c.backgroundBusy--
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
-		c.backgroundAt = now.Add(min(used*(backgroundShare-1), time.Second))
+		c.rest(used, now)
 	}
 }
 
 // turnOf returns when a stack's background work may start, as things stand. It does not
-// make way for that stack itself: loading the rest is what ends its faults. It also makes way while the logs' syncs are late.
+// make way for that stack itself: loading the rest is what ends its faults.
 func (d *disk) turnOf(stack tag, now time.Time) time.Time {
 	b := d.board.Load()
 	quiet := later(d.quietFrom(stack, now), b.wakeBesides(stack, now).Add(wakeTime))
-	quiet = later(quiet, d.syncs.hinderedUntil(now, d.processors.pressure()))
 	shared := later(d.chores.backgroundAt, b.timeOf(b.stillAt.Load(), now).Add(wakeTime))
 	if d.chores.backgroundBusy == 0 && shared.Before(quiet) {
-		return shared
+		return later(shared, d.chores.restsUntil)
 	}
-	return quiet
+	return later(quiet, d.chores.restsUntil)
+}
+
+// rest charges the background for work that took the disk so long.
+func (c *chores) rest(used time.Duration, now time.Time) {
+	c.backgroundAt = later(c.backgroundAt, now.Add(min(used*(backgroundShare-1), longestRest)))
+}
+
+// flushed charges the background for a flush, which is when a disk with a large cache does the work.
+// While the logs' syncs are late, the disk is theirs for as long again.
+func (d *disk) flushed(took time.Duration, logsAreLate bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	if d.chores.rest(took, now); logsAreLate {
+		d.chores.restsUntil = now.Add(min(took, longestRest))
+	}
 }
 
 // grantStarved lets one chore into a lane that more urgent reads keep full. It needs d.mu.

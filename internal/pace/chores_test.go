@@ -2,15 +2,17 @@ package pace
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/wait"
 )
 
 func TestTheBackgroundStandsStillFromAWakesAdmissionToItsAnswer(t *testing.T) {
@@ -88,58 +90,74 @@ func TestAChoreThatHangsHoldsUpNoWorkingSetAndIsNoSlowDisk(t *testing.T) {
 	})
 }
 
-func TestBulkWritesDoNotRunAheadOfWhatTheDiskSustains(t *testing.T) {
+// cachedDisk takes writes at 1 GB/s, and stores 80 MB/s. A sync waits for all that came before it.
+type cachedDisk struct {
+	mu       sync.Mutex
+	storedAt time.Time
+}
+
+func (d *cachedDisk) write(bytes int) {
+	time.Sleep(time.Duration(bytes) * time.Second / (1000 * megabyte))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.storedAt = later(d.storedAt, time.Now()).Add(time.Duration(bytes) * time.Second / (80 * megabyte))
+}
+
+func (d *cachedDisk) sync() {
+	d.mu.Lock()
+	wait := time.Until(d.storedAt)
+	d.mu.Unlock()
+	time.Sleep(max(wait, 0) + time.Millisecond)
+}
+
+// saveBesideCommits returns how long five saves of 160 MB take, and the sorted times of a log's syncs meanwhile.
+func saveBesideCommits(t *testing.T, commitEvery time.Duration) (took time.Duration, syncs []time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		const sustained = 80 * megabyte
-		s := newTwoSlots()
-		var cached, most atomic.Int64
-		s.unflushed.flush = func() {
-			bytes := cached.Load()
-			most.Store(max(most.Load(), bytes))
-			time.Sleep(time.Duration(bytes) * time.Second / sustained)
-			most.Store(max(most.Load(), cached.Add(-bytes)+bytes))
-		}
-		began := time.Now()
-		var writers sync.WaitGroup
+		s, disk, began := newTwoSlots(), &cachedDisk{}, time.Now()
+		s.unflushed.flush = disk.sync
+		var writers, commits sync.WaitGroup
+		var mu sync.Mutex
+		saving, saved := context.WithCancel(t.Context())
+		commits.Go(func() {
+			for ok := commitEvery > 0; ok; ok = wait.For(saving, commitEvery) {
+				commits.Go(func() {
+					began, done := time.Now(), s.Syncing()
+					disk.sync()
+					done()
+					mu.Lock()
+					defer mu.Unlock()
+					syncs = append(syncs, time.Since(began))
+				})
+			}
+		})
 		for range 5 {
 			writers.Go(func() {
-				for range 160 {
-					time.Sleep(time.Millisecond)
-					cached.Add(megabyte / 2)
+				for range 320 {
+					done, err := s.IO(t.Context(), Background, "saving", megabyte/2)
+					assert.NoError(t, err)
+					disk.write(megabyte / 2)
+					done()
 					assert.NoError(t, s.Wrote(t.Context(), megabyte/2))
 				}
 			})
 		}
 		writers.Wait()
-		require.Less(t, most.Load(), int64(3*flushAfterBytes))
-		require.InEpsilon(t, 5*time.Second, time.Since(began), 0.1, "the disk is kept busy")
-		time.Sleep(time.Second)
+		disk.sync()
+		took = time.Since(began)
+		saved()
+		commits.Wait()
 	})
+	slices.Sort(syncs)
+	return took, syncs
 }
 
-func TestTheBackgroundMakesWayWhileTheLogsSyncsAreLate(t *testing.T) {
-	const speed = 250 * megabyte
-	shareBeside := func(usual, later time.Duration) (share float64) {
-		synctest.Test(t, func(t *testing.T) {
-			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: speed}
-			commit := func(takes time.Duration) {
-				defer d.scheduler.Syncing()()
-				time.Sleep(takes)
-			}
-			commit(usual)
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-			defer cancel()
-			total := d.load(ctx, Background, "saving")
-			for ctx.Err() == nil {
-				commit(later)
-				time.Sleep(100 * time.Millisecond)
-			}
-			share = float64(total()) / speed / 2
-		})
-		return share
-	}
-	require.InDelta(t, 1.0/backgroundShare, shareBeside(time.Millisecond, 50*time.Millisecond), 0.03)
-	require.InDelta(t, 1.0/backgroundShare, shareBeside(time.Millisecond, time.Minute), 0.03)
-	require.Greater(t, shareBeside(time.Millisecond, 5*time.Millisecond), 0.9)
-	require.Greater(t, shareBeside(40*time.Millisecond, 50*time.Millisecond), 0.9, "such a disk is never quicker")
+func TestBulkWritesDoNotRunAheadOfWhatTheDiskSustains(t *testing.T) {
+	took, _ := saveBesideCommits(t, 0)
+	require.InEpsilon(t, 10*time.Second, took, 0.1, "alone they keep the disk busy")
+
+	took, syncs := saveBesideCommits(t, 10*time.Millisecond)
+	t.Log(took, syncs[len(syncs)/4], syncs[len(syncs)/2], slices.Max(syncs))
+	require.Less(t, slices.Max(syncs), 300*time.Millisecond)
+	require.Less(t, syncs[len(syncs)/2], 100*time.Millisecond, "they make way for late syncs")
+	require.Less(t, took, 21*time.Second)
 }

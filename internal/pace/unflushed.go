@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,7 +29,7 @@ func (s *Scheduler) Wrote(ctx context.Context, bytes int) error {
 	if s == nil || s.unflushed.flush == nil {
 		return nil
 	}
-	for pending := s.unflushed.add(bytes); pending != nil; pending = s.unflushed.add(0) {
+	for pending := s.addUnflushed(bytes); pending != nil; pending = s.addUnflushed(0) {
 		if err := wait.On(ctx, pending); err != nil {
 			return err
 		}
@@ -36,8 +37,9 @@ func (s *Scheduler) Wrote(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// add returns the end of a flush, if the writer must wait for that.
-func (u *unflushed) add(bytes int) <-chan struct{} {
+// addUnflushed returns the end of a flush, if the writer must wait for that.
+func (s *Scheduler) addUnflushed(bytes int) <-chan struct{} {
+	u := &s.unflushed
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.bytes += bytes; u.bytes < flushAfterBytes {
@@ -49,7 +51,10 @@ func (u *unflushed) add(bytes int) <-chan struct{} {
 	u.bytes, u.flushed = 0, flushed
 	go func() {
 		defer close(flushed)
+		began := time.Now()
 		u.flush()
+		pressure := s.disk.processors.pressure()
+		s.disk.flushed(ownTime(time.Since(began), pressure), s.syncs.areLate(pressure))
 	}()
 	return nil
 }
