@@ -26,7 +26,7 @@ type choreStep struct {
 	do   func(context.Context) error
 }
 
-// beside wakes one stack at a time, by six requests on routes that it has never served, while a neighbour is saved, copied or repaired.
+// beside wakes one stack at a time, by six requests on routes that it has never served, while a neighbour is saved, copied, swept or repaired.
 func (r *run) beside(ctx context.Context) error {
 	if len(r.nodes) < 4 {
 		return errors.New("a repair needs a node to go to: use --nodes 4 or more")
@@ -45,7 +45,7 @@ func (r *run) beside(ctx context.Context) error {
 		return err
 	}
 	sleepers := stacks[:r.Stacks]
-	chores := []chore{r.wholeSave(stacks[r.Stacks]), r.drain(stacks[r.Stacks+1]), {}}
+	chores := []chore{r.wholeSave(stacks[r.Stacks]), r.streamAll(stacks[r.Stacks]), r.drain(stacks[r.Stacks+1]), {}}
 	r.headline("beside a save")
 	for round, timeIsUp := 0, r.timeIsUp(); round*len(sleepers) < r.Wakes && !timeIsUp(); round++ {
 		if err := r.wakeBeside(ctx, sleepers, chores[round%len(chores)]); err != nil {
@@ -68,6 +68,23 @@ func (r *run) wholeSave(s *stack) chore {
 			{"a save", func(ctx context.Context) error { return r.seal(ctx, s) }},
 			{"a copy", func(ctx context.Context) error { return r.evict(ctx, s) }},
 		},
+	}
+}
+
+// streamAll has a stack that has just woken go through its whole heap, as a collection would.
+func (r *run) streamAll(s *stack) chore {
+	return chore{
+		prepare: func(ctx context.Context) error {
+			err := r.putToSleep(ctx, s, 0)
+			if err == nil {
+				r.record("", s, r.wake(ctx, s, request{due: time.Now()}, usualVisit(s)))
+			}
+			return err
+		},
+		steps: []choreStep{{"a sweep", func(ctx context.Context) error {
+			r.record("the sweep itself", s, r.visit(ctx, s, sweeping(s, reference.Read), request{due: time.Now()}))
+			return ctx.Err()
+		}}},
 	}
 }
 

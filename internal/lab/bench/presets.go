@@ -34,8 +34,8 @@ var presets = map[string]struct{ full, quick string }{
 		"train=0 runtimes=node stacks=1 hot-wakes=8 heap-mb=128 db-mb=8 cache-mb=4 window=4s follow=2s flood=20s",
 	},
 	"beside": {
-		"nodes=4 node-cores=6 runtimes=node stacks=6 heap-mb=512 db-mb=16 cache-mb=8 idle=0s rest=200ms wakes=180",
-		"wakes=54",
+		"nodes=4 node-cores=6 runtimes=node stacks=6 heap-mb=512 db-mb=16 cache-mb=8 idle=0s rest=200ms wakes=240",
+		"wakes=48",
 	},
 	"far": {
 		"nodes=100 runtimes=node stacks=6 heap-mb=8 db-mb=1 cache-mb=1 train=1 rest=300ms wakes=72",

@@ -15,16 +15,17 @@ const sweepScore = "sweep: wait beyond awake, over the heap's streaming time"
 // sweepTurns is what each stack's wakes do, over and over. A sweep is rare, so the wakes before it give no hint.
 var sweepTurns = []reference.Sweep{"", "", reference.Read, "", "", reference.Collect}
 
+func sweeping(s *stack, how reference.Sweep) visit {
+	v := s.data.Draw(s.dice.Rand, 0, usualFresh)
+	v.Sweep = how
+	return s.referenceVisit(v)
+}
+
 // sweep wakes stacks, one at a time, with a request that goes through the whole heap or collects it.
 func (r *run) sweep(ctx context.Context) error {
 	stacks, err := r.pool(ctx)
 	if err != nil {
 		return err
-	}
-	sweeping := func(s *stack, how reference.Sweep) visit {
-		v := s.data.Draw(s.dice.Rand, 0, usualFresh)
-		v.Sweep = how
-		return s.referenceVisit(v)
 	}
 	turn := map[*stack]int{} // one stack wakes at a time
 	for _, s := range stacks {
