@@ -72,6 +72,14 @@ func (b *board) endWake(stack tag) {
 	}
 }
 
+// wakeBegan returns an old time unless the stack's wake has yet to answer.
+func (b *board) wakeBegan(stack tag, now time.Time) time.Time {
+	if note := b.wakeOf(stack).Load(); tag(note) == stack {
+		return b.timeOf(note, now)
+	}
+	return b.epoch
+}
+
 // wakeBesides returns when the latest wake began of any other stack that has yet to answer.
 func (b *board) wakeBesides(stack tag, now time.Time) time.Time {
 	began := b.epoch

@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 // Chores are the disk's work that no wake waits for. See journal/design/bulk-beside-wakes.md.
 const (
@@ -12,6 +15,8 @@ const (
 	// It then stands still altogether, but only once in each stillEvery.
 	wakeTime, stillEvery = 500 * time.Millisecond, 2 * time.Second
 	longestRest          = time.Second
+	// Beside a wake's chain of faults, the stream of a stack that has answered reads for streamSlice in each streamRound.
+	streamSlice, streamRound = 4 * time.Millisecond, 12 * time.Millisecond
 	// starvedAfter is how long a chore waits behind wakes' reads that fill the lane.
 	starvedAfter = 100 * time.Millisecond
 )
@@ -43,6 +48,24 @@ func (d *disk) endChore(r *request, now time.Time) {
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
 		c.rest(used, now)
 	}
+}
+
+// waitOf returns how long a request makes way for other stacks, as things stand.
+func (d *disk) waitOf(r *request, now time.Time) time.Duration {
+	if r.class >= Load {
+		return d.turnOf(r.tag, now).Sub(now)
+	} else if r.class != Likely || os.Getenv("TRIAL_NO_SLICES") != "" {
+		return 0
+	}
+	b := d.board.Load()
+	if now.Sub(b.wakeBesides(r.tag, now)) > wakeTime || now.Sub(b.besides(&b.faulted, r.tag, now)) > chainGap || now.Sub(b.wakeBegan(r.tag, now)) < wakeTime {
+		return 0
+	}
+	// By the clock, so that all streams of the disk pause together.
+	if into := now.Sub(b.epoch) % streamRound; into > streamSlice {
+		return streamRound - into
+	}
+	return 0
 }
 
 // turnOf returns when a stack's background work may start, as things stand. It does not
@@ -78,7 +101,7 @@ func (d *disk) grantStarved(now time.Time) {
 	waiting, oldest := d.bulk.waiting, -1
 	for i := len(waiting) - 1; i >= 0 && waiting[i].isChore() && d.chores.inFlightCost == 0; i-- {
 		r := waiting[i]
-		if now.Sub(r.arrived) >= starvedAfter && (oldest < 0 || r.arrived.Before(waiting[oldest].arrived)) && (r.class < Load || !d.turnOf(r.tag, now).After(now)) {
+		if now.Sub(r.arrived) >= starvedAfter && (oldest < 0 || r.arrived.Before(waiting[oldest].arrived)) && d.waitOf(r, now) <= 0 {
 			oldest = i
 		}
 	}

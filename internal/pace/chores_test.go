@@ -161,3 +161,26 @@ func TestBulkWritesDoNotRunAheadOfWhatTheDiskSustains(t *testing.T) {
 	require.Less(t, syncs[len(syncs)/2], 100*time.Millisecond, "they make way for late syncs")
 	require.Less(t, took, 21*time.Second)
 }
+
+func TestAStreamPausesForAWakesChainUnlessItIsWakingToo(t *testing.T) {
+	const speed = 4000 * megabyte
+	shareBeside := func(waking ...string) (share float64) {
+		synctest.Test(t, func(t *testing.T) {
+			d := &fakeDisk{scheduler: newTwoSlots(), bytesPerSecond: speed}
+			ctx, cancel := context.WithTimeout(t.Context(), wakeTime)
+			defer cancel()
+			for _, stack := range waking {
+				require.NoError(t, d.scheduler.AdmitWake(ctx, stack))
+			}
+			total := d.load(ctx, Likely, "streaming")
+			for d.do(ctx, Fault, "faulting", 4096) {
+				time.Sleep(100 * time.Microsecond)
+			}
+			share = float64(total()) / speed / wakeTime.Seconds()
+		})
+		return share
+	}
+	require.InDelta(t, 1.0/3, shareBeside("faulting"), 0.05)
+	require.Greater(t, shareBeside("faulting", "streaming"), 0.9)
+	require.Greater(t, shareBeside(), 0.9)
+}
