@@ -10,8 +10,27 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
+	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )
+
+// wakeOntoSlowDisk leaves most of a probe's heap of 35 MB on the disk. It starts over if a collection has brought that in.
+func wakeOntoSlowDisk(t *testing.T, c *harness.Cluster, home *dev.Node, name string) (visit, *harness.Trap) {
+	for try := 1; ; try++ {
+		c.GetPatiently(home, name, "/visit")
+		c.Sleep(name)
+		first := readVisit(t, c.Get(home, name, "/visit"))
+		trap := c.Arm(home, "image.read", "delay 200ms")
+		read := c.Status(name).Details[app.Web].BytesRead
+		if read < 10<<20 {
+			return first, trap
+		}
+		require.Less(t, try, 5, "each wake reads the heap: %d MB", read>>20)
+		trap.Release()
+		c.Tidewell("restart", name)
+	}
+}
 
 func TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp(t *testing.T) {
 	t.Parallel()
@@ -20,11 +39,7 @@ func TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp(t *testing.T) {
 	deployProbe(t, c, "paging", "--node", home.Name)
 	deployProbe(t, c, "resident", "--node", home.Name)
 	resident := readVisit(t, c.GetPatiently(home, "resident", "/visit"))
-	c.GetPatiently(home, "paging", "/visit")
-	c.Sleep("paging")
-	before := readVisit(t, c.Get(home, "paging", "/visit"))
-
-	trap := c.Arm(home, "image.read", "delay 200ms")
+	before, trap := wakeOntoSlowDisk(t, c, home, "paging")
 	var sending sync.WaitGroup
 	var answered, refused atomic.Int64
 	sending.Go(func() { _, _ = harness.Send(c.Context(), home, http.MethodGet, "paging", "/heap", "") })
