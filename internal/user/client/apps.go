@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
@@ -21,6 +22,8 @@ import (
 type App struct {
 	Name  string    `json:"name"`
 	State app.State `json:"state"`
+	// Account is empty for an app of the operator's.
+	Account string `json:"account,omitempty"`
 	// Failure says why State is "failing".
 	Failure string `json:"failure,omitempty"`
 	// Owner is the node that runs the app, or that last did.
@@ -29,6 +32,9 @@ type App struct {
 	HomeSilent bool     `json:"home_silent,omitempty"`
 	Replicas   []string `json:"replicas"`
 	Version    int      `json:"version"`
+	// DiskBytes is what its volumes hold. LastUsed is its last request, tunnel, command, scheduled call or deploy.
+	DiskBytes int64     `json:"disk_bytes"`
+	LastUsed  time.Time `json:"last_used,omitzero"`
 	// Full has a sentence for each volume that has no room.
 	Full []string `json:"full,omitempty"`
 	// Forks lists the copies that have writes which the app lacks.
@@ -50,6 +56,8 @@ type Status struct {
 	Awaited []Awaited              `json:"awaited,omitempty"`
 	// RolledBack says that a replica's disk has lost writes which no other that answers has.
 	RolledBack bool `json:"rolled_back,omitempty"`
+	// OutdatedParts wait to be renewed.
+	OutdatedParts []app.Part `json:"outdated_parts,omitempty"`
 	// Behind names the replicas that lack much of the data, or are not heard from.
 	Behind []string `json:"behind,omitempty"`
 	// Short names the replicas whose disks are short for the app.
