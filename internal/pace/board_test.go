@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 )
 
 func TestTheNodesOfOneDiskAndClusterMakeWayForEachOthersWakes(t *testing.T) {
-	boards := filepath.Join(t.TempDir(), "boards")
+	boards := t.TempDir()
 	node := func(key string) *Scheduler {
 		s := New(Options{Dir: t.TempDir()})
 		require.NoError(t, s.ShareDisk(boards, []byte(key)))

@@ -4,26 +4,31 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Boards is where a machine's nodes meet. Its name changes with the layout of notes.
-const Boards = "/run/tidewell-disks.1"
+// BoardsDir is where a machine's nodes meet. It is in memory, since faults write there.
+const BoardsDir = "/dev/shm/tidewell-disks"
+
+// boardsName changes with the layout of notes.
+const boardsName = "boards.1"
 
 const boardCount, boardBytes = 1024, 256
 
 var _ [boardBytes - unsafe.Sizeof(notes{})]byte // they fit
 
 // ShareDisk makes this node and the others of its cluster that use the same disk make way for each other's wakes.
-// They meet in the file at path, which is never removed and never grows.
-func (s *Scheduler) ShareDisk(path string, clusterKey []byte) error {
-	var dir unix.Stat_t
-	if err := unix.Stat(s.dir, &dir); err != nil {
+// They meet in a file in dir, which must be this user's alone. The file is never removed and never grows.
+func (s *Scheduler) ShareDisk(dir string, clusterKey []byte) error {
+	var own unix.Stat_t
+	if err := unix.Stat(s.dir, &own); err != nil {
 		return fmt.Errorf("find the disk of %s: %w", s.dir, err)
 	}
+	path := filepath.Join(dir, boardsName)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return err
@@ -36,7 +41,7 @@ func (s *Scheduler) ShareDisk(path string, clusterKey []byte) error {
 	if err != nil {
 		return fmt.Errorf("map %s: %w", path, err)
 	}
-	index := crc32.ChecksumIEEE(fmt.Append(nil, dir.Dev, clusterKey)) % boardCount
+	index := crc32.ChecksumIEEE(fmt.Append(nil, own.Dev, clusterKey)) % boardCount
 	s.disk.board.Store(&board{(*notes)(unsafe.Pointer(&all[index*boardBytes])), bootTime()})
 	return nil
 }

@@ -46,7 +46,7 @@ func New() *Table { return &Table{records: map[[hashBytes]byte]record{}} }
 
 // Open returns the table of that name. It makes dir, which must be in memory and this user's alone.
 func Open(dir, name string) (*Table, error) {
-	if err := claim(dir); err != nil {
+	if err := Claim(dir); err != nil {
 		return nil, fmt.Errorf("use %s: %w", dir, err)
 	}
 	file, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600)
@@ -62,7 +62,8 @@ func Open(dir, name string) (*Table, error) {
 	return t, nil
 }
 
-func claim(dir string) error {
+// Claim makes dir, and fails unless it is in memory and this user's alone.
+func Claim(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
