@@ -12,8 +12,8 @@ const (
 	// backgroundCPU is what the background spends on each MB that it moves: finding, packing and checking pages.
 	backgroundCPU = 4 * time.Millisecond
 	// The background makes way for a wake from its admission to its first answer, for up to wakeTime.
-	// It then stands still altogether, but only once in each stillEvery.
-	wakeTime, stillEvery = 500 * time.Millisecond, 2 * time.Second
+	// For the first stillTime it stands still altogether, but only once in each stillEvery.
+	wakeTime, stillTime, stillEvery = 500 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second
 	longestRest          = time.Second
 	// Beside a wake's chain of faults, the stream of a stack that has answered reads for streamSlice in each streamRound.
 	streamSlice, streamRound = 4 * time.Millisecond, 12 * time.Millisecond
@@ -73,7 +73,7 @@ func (d *disk) waitOf(r *request, now time.Time) time.Duration {
 func (d *disk) turnOf(stack tag, now time.Time) time.Time {
 	b := d.board.Load()
 	quiet := later(d.quietFrom(stack, now), b.wakeBesides(stack, now).Add(wakeTime))
-	shared := later(d.chores.backgroundAt, b.timeOf(b.stillAt.Load(), now).Add(wakeTime))
+	shared := later(d.chores.backgroundAt, b.timeOf(b.stillAt.Load(), now).Add(stillTime))
 	if d.chores.backgroundBusy == 0 && shared.Before(quiet) {
 		return later(shared, d.chores.restsUntil)
 	}

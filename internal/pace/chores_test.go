@@ -26,7 +26,7 @@ func TestTheBackgroundStandsStillFromAWakesAdmissionToItsAnswer(t *testing.T) {
 		time.Sleep(30 * time.Millisecond) // its claim and its rebuild read nothing
 		answered, err := d.scheduler.AdmitRequest(ctx, "waking")
 		require.NoError(t, err)
-		for range 1400 {
+		for range 1200 {
 			began := time.Now()
 			d.do(ctx, Fault, "waking", 4096)
 			require.Less(t, time.Since(began), 10*time.Microsecond)
@@ -51,7 +51,7 @@ func TestEndlessWakesLeaveTheBackgroundAShare(t *testing.T) {
 			require.NoError(t, d.scheduler.AdmitWake(t.Context(), strconv.Itoa(i)))
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.InDelta(t, 0.75/backgroundShare, float64(total())/speed/lasts, 0.015)
+		require.InDelta(t, 0.85/backgroundShare, float64(total())/speed/lasts, 0.015)
 	})
 }
 
