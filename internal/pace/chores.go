@@ -14,7 +14,7 @@ const (
 	// The background makes way for a wake from its admission to its first answer, for up to wakeTime.
 	// For the first stillTime it stands still altogether, but only once in each stillEvery.
 	wakeTime, stillTime, stillEvery = 500 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second
-	longestRest          = time.Second
+	longestRest                     = time.Second
 	// Beside a wake's chain of faults, the stream of a stack that has answered reads for streamSlice in each streamRound.
 	streamSlice, streamRound = 4 * time.Millisecond, 12 * time.Millisecond
 	// starvedAfter is how long a chore waits behind wakes' reads that fill the lane.

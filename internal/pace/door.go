@@ -19,7 +19,7 @@ const (
 	// waits for one page at a time, so fewer would leave the disk idle.
 	leastRequests = 2
 	leastStacks   = 3
-	// A wake that was let in takes so many requests with it, whatever the backlog: half a page is no answer.
+	// A wake that was let in takes so many requests with it that come together, whatever the backlog: half a page is no answer.
 	pageLoadRequests = 8
 	// A hold leaves time for a heavy request, beside two others, to end within answerWithin. So
 	// a fast disk holds for about 3 s, which outlasts an app's full collection, and a slow one for leastHold.
@@ -29,7 +29,8 @@ const (
 	// On that slow disk, a wake that was held for leastWakeHold still ends a heavy request within 5 s.
 	leastWakeHold = 2 * time.Second
 	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
-	stallHold = 3 * time.Second
+	// So do those on a disk that is neither full nor too slow to page from, which wait for their own app: a refusal would free nothing.
+	stallHold = 3*time.Second - recheckEvery
 	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
 	overloadedFor = time.Second
 	recheckEvery  = 10 * time.Millisecond
@@ -137,7 +138,10 @@ func (d *disk) openDoor(now time.Time) {
 	}
 	// Refusing frees a slow disk for those inside. Short processors pass with the burst, so they are waited for.
 	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost*(1-d.speed.pressure), now), leastHold)
-	if now.Sub(d.speed.stalledAt) < stallHold {
+	if full {
+		d.fullAt = now
+	}
+	if now.Sub(d.speed.stalledAt) < stallHold || now.Sub(d.fullAt) > leastHold && d.timeFor(usualWakeCost, now) < SlowDisk {
 		longestHold = max(longestHold, stallHold)
 	}
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
@@ -171,7 +175,7 @@ func (d *disk) letIn(c *caller, now time.Time) {
 // An app that works from memory needs no room, nor does a wake that has been given it.
 func (d *disk) hasRoom(c *caller, now time.Time, nodeIsFull func() bool) bool {
 	m, own := c.demand, c.demand.backlog(now)
-	if m.isWaking(now) && len(m.open) < pageLoadRequests {
+	if m.isWaking(now) && len(m.open) < pageLoadRequests && (len(m.open) == 0 || c.arrived.Sub(m.open[0]) < wakeTime) {
 		return true
 	}
 	if !c.wake && m.pending >= leastRequests && own >= requestOverheadBytes && d.timeFor(own, now) > nodeBacklog/2 {

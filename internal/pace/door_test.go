@@ -140,6 +140,23 @@ func TestAFastDiskHoldsRequestsThroughAStallOfItsOwn(t *testing.T) {
 	})
 }
 
+// Stolen processors, like a disk far away, make each read late without filling the disk.
+func TestOneAppsCollectionIsWaitedOutHoweverLateItsReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTraffic(t, 1000)
+		tr.send("app", 10)
+		tr.sending.Wait()
+		tr.send("app", 2500)
+		for range 20 {
+			time.Sleep(125 * time.Millisecond)
+			tr.send("app", 10)
+		}
+		tr.sending.Wait()
+		require.Empty(t, tr.refused)
+		require.Less(t, slices.Max(tr.answered), answerWithin)
+	})
+}
+
 func TestAWakeThatWasLetInIsAnsweredWhole(t *testing.T) {
 	for name, stall := range map[string]time.Duration{"a slow disk": 0, "a stall": 3500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
