@@ -23,8 +23,12 @@ func TestTheNodesOfOneDiskAndClusterMakeWayForEachOthersWakes(t *testing.T) {
 	require.False(t, saveWaits(neighbour, "waking"), "its own replica may be catching up")
 	require.False(t, saveWaits(stranger, "saving"))
 
+	home.Woken("waking")
+	require.False(t, saveWaits(neighbour, "saving"), "its request may never come")
 	answered, err := home.AdmitRequest(t.Context(), "waking")
 	require.NoError(t, err)
+	home.Woken("waking")
+	require.True(t, saveWaits(neighbour, "saving"))
 	answered()
 	require.False(t, saveWaits(neighbour, "saving"))
 

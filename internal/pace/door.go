@@ -57,6 +57,19 @@ func (s *Scheduler) AdmitWake(ctx context.Context, stack string) error {
 	return s.disk.knock(ctx, stack, &caller{wake: true})
 }
 
+// Woken says that a stack is up. Chores no longer make way for its wake, unless a request follows.
+func (s *Scheduler) Woken(stack string) {
+	if s == nil {
+		return
+	}
+	d := s.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if m := d.demands[stack]; m != nil && len(m.open) == 0 {
+		d.board.Load().endWake(tagOf(stack))
+	}
+}
+
 // AdmitRequest is AdmitWake for one request to a running stack. Call done once it has been answered.
 func (s *Scheduler) AdmitRequest(ctx context.Context, stack string) (done func(), err error) {
 	if s == nil {
@@ -164,7 +177,9 @@ func (d *disk) openDoor(now time.Time) {
 
 func (d *disk) letIn(c *caller, now time.Time) {
 	if m := c.demand; !c.wake {
-		m.enter(c.arrived, now)
+		if m.enter(c.arrived, now); m.isWaking(now) {
+			d.board.Load().beginWake(tagOf(c.stack), m.wokeAt)
+		}
 	} else if !m.isWaking(now) {
 		m.wokeAt, m.activeAt = c.arrived, now
 		d.board.Load().beginWake(tagOf(c.stack), now)

@@ -148,6 +148,7 @@ func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, e
 		return got, err
 	}
 	defer pass.leave(life.Left{Herald: true})
+	m.Pace.Woken(string(ask.ID))
 	answer.Ready = true
 	answer.Wake, answer.Timing = pass.session.trace(pass.instance).headers(pass.asked)
 	return reply{Answer: answer}, nil
