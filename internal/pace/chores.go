@@ -1,9 +1,6 @@
 package pace
 
-import (
-	"os"
-	"time"
-)
+import "time"
 
 // Chores are the disk's work that no wake waits for. See journal/design/bulk-beside-wakes.md.
 const (
@@ -54,7 +51,7 @@ func (d *disk) endChore(r *request, now time.Time) {
 func (d *disk) waitOf(r *request, now time.Time) time.Duration {
 	if r.class >= Load {
 		return d.turnOf(r.tag, now).Sub(now)
-	} else if r.class != Likely || os.Getenv("TRIAL_NO_SLICES") != "" {
+	} else if r.class != Likely {
 		return 0
 	}
 	b := d.board.Load()
