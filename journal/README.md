@@ -86,6 +86,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
+| Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
@@ -673,6 +674,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [bulk-deploys](bugs/fixed/bulk-deploys.md) | C9 | In a very large cluster some deploys time out, and mass joins may overload the seeds. | fixed |
 | [cut-waits-for-upload](bugs/fixed/cut-waits-for-upload.md) | C9 | A response that the app broke off stayed open while the client's upload was unfinished | fixed |
 | [disk-stall-refuses](bugs/fixed/disk-stall-refuses.md) | C9 | One stall of a fast disk makes a node refuse requests after 1 s | fixed |
+| [door-refuses-a-page-load](bugs/fixed/door-refuses-a-page-load.md) | C9 | A wake with only six requests waiting was refused as an overload | fixed |
 | [fixed-port-deploy-drops](bugs/fixed/fixed-port-deploy-drops.md) | C9 | A deploy or restart of an app with a fixed `PORT` fails its open requests after 1 s. | fixed |
 | [h2-upload-blocks](bugs/fixed/h2-upload-blocks.md) | C9 | One HTTP/2 upload that its app was slow to read blocked every other body on its connection | fixed |
 | [pipelined-refusal](bugs/fixed/pipelined-refusal.md) | C9 | A pipelined request was refused by an idle app | fixed |

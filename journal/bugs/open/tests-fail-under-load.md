@@ -107,4 +107,4 @@ At a load of about 100, `TestNothingFailsBetweenOrDuringOrderlyRestarts` failed 
 
 At a load of about 130, two tests of `test/chaos` [missed `takeover` by more than their runs were starved](../../design/excusing-starvation.md#runs-under-the-rule). That is not traced.
 
-With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` failed in one whole run of seven: none of its 30 requests was refused. It then passed 22 of 22 times, 12 of them beside busy cores. The cause is not known, and the test is unchanged.
+With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` failed in one whole run of seven: none of its 30 requests was refused. It then passed 22 of 22 times, 12 of them beside busy cores. With the heap already in memory when the disk turns slow, as after a collection, it fails in just that way. That is the likely cause, and its set-up now checks for it and starts over. Its assertions are the same.
