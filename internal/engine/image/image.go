@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewell/internal/damage"
 	"tidewell/internal/pace"
 )
@@ -27,8 +29,10 @@ func (r Ref) IsZero() bool { return r == Ref{} }
 
 // Options say on whose account the disk is used, and where damaged blocks come from.
 type Options struct {
-	Pace  *pace.Scheduler // may be nil
-	Stack string          // the key under which Pace counts this work
+	Pace *pace.Scheduler // may be nil
+	// Dispensable says that nobody waits for what is written, which then leaves as much of the disk free as it takes.
+	Dispensable bool
+	Stack       string // the key under which Pace counts this work
 	// FetchBlock returns what ReadBlock returns on a node that holds another copy. It may be nil.
 	FetchBlock func(ctx context.Context, ref Ref, id BlockID) ([]byte, error)
 }
@@ -37,17 +41,18 @@ type Options struct {
 type Image struct {
 	Content // read-only
 
-	folder    *folder
-	ref       Ref
-	opts      Options
-	encoded   []byte // Content, as Ref.Digest covers it
-	placement placement
-	layers    []*os.File // in the order of placement.layers
-	hot       hotSet
-	given     givenPages
-	early     early
-	bytesRead atomic.Int64
-	healed    atomic.Int64
+	folder      *folder
+	ref         Ref
+	opts        Options
+	encoded     []byte // Content, as Ref.Digest covers it
+	placement   placement
+	layers      []*os.File // in the order of placement.layers
+	hot         hotSet
+	given       givenPages
+	early       early
+	bytesRead   atomic.Int64
+	healed      atomic.Int64
+	besideTurns *semaphore.Weighted // see LoadBeside
 }
 
 // Open checks the manifest against ref, and that every file is there in full.
@@ -68,6 +73,7 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 }
 
 func (img *Image) open(dir string) (err error) {
+	img.besideTurns = newBesideTurns()
 	if !isName(img.ref.Name) {
 		return fmt.Errorf("%q is not the name of an image", img.ref.Name)
 	}
