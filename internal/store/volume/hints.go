@@ -12,7 +12,7 @@ import (
 // after another. Hints let the helper process ask first, while the program is
 // still being rebuilt. They are this replica's own, and only ever cost time.
 const (
-	maxHints       = 64
+	maxHints       = 128       // a backend that is saved has some 90 files open
 	maxHintBytes   = 256 << 10 // a file this small that is read at all is read ahead whole
 	maxHintPath    = 256
 	hintMinWakes   = 32
