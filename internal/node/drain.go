@@ -51,11 +51,11 @@ func (n *node) drainStackLogs() {
 		return
 	}
 	n.host.Logs().Copy = func(id app.ID, line applog.Line) {
-		n.drain.Add(drain.Entry{Time: line.Time, App: id.Name(), Source: line.Source, Text: line.Text})
+		n.drain.Add(drain.Entry{Time: line.Time, App: id.Name(), Account: id.Account().Name(), Source: line.Source, Text: line.Text})
 	}
 	n.host.Requests().Copy = func(id app.ID, line applog.Line) {
 		if request, ok := requests.Parse(line.Text); ok {
-			n.drain.Add(drain.Entry{Time: request.Time, App: id.Name(), Source: line.Source, Request: request})
+			n.drain.Add(drain.Entry{Time: request.Time, App: id.Name(), Account: id.Account().Name(), Source: line.Source, Request: request})
 		}
 	}
 }

@@ -199,7 +199,10 @@ func TestRefusalsAreLoggedAndAllLogsDrained(t *testing.T) {
 	})
 	c.Tidewell("drain", c.Owner("shop").Name)
 	assert.Equal(t, []string{"/served", "/refused"}, pathsOf(loggedRequests(t, c, "shop")))
-	for _, want := range []string{`"app":"shop","source":"app","text":"listening"`, `"path":"/served","status":200`, `"path":"/refused","status":503`, `"msg":"node is ready"`} {
+	c.Tidewell("accounts", "create", "acme")
+	c.Deploy("blog", harness.Folder(t, map[string]string{"index.html": "hello"}), "--account", "acme")
+	c.Get(entry, "blog", "/")
+	for _, want := range []string{`"app":"blog","account":"acme","source":"request"`, `"app":"shop","source":"app","text":"listening"`, `"path":"/served","status":200`, `"path":"/refused","status":503`, `"msg":"node is ready"`} {
 		c.Eventually(want, func() bool {
 			mu.Lock()
 			defer mu.Unlock()

@@ -33,8 +33,10 @@ type Entry struct {
 	Time time.Time `json:"time"`
 	Node string    `json:"node"`
 	// App is empty for the node's own log.
-	App    string `json:"app,omitempty"`
-	Source string `json:"source"`
+	App string `json:"app,omitempty"`
+	// Account is the app's, whose name may have had another owner.
+	Account string `json:"account,omitempty"`
+	Source  string `json:"source"`
 	// It has one of these.
 	Text    string          `json:"text,omitempty"`
 	Request any             `json:"request,omitempty"`

@@ -35,6 +35,9 @@ func (v *usageVerb) Run(ctx context.Context, api *client.Client) error {
 		for _, period := range found.Periods {
 			rows = append(rows, exactFigures(found.Name, period))
 		}
+		if len(found.Periods) == 0 { // its disk still counts
+			rows = append(rows, exactFigures(found.Name, found.Total))
+		}
 		return printCSV(rows...)
 	}
 	rows := [][]string{slices.Concat([]string{"PERIOD (UTC)"}, figureHeads, []string{"PEAK DISK"})}
