@@ -30,6 +30,8 @@ func (t *Tenure) Append(record Record) <-chan error {
 	record.Level, record.Epoch, record.Seq = t.raiseLevel(), t.epoch, t.seq+1
 	if record.Kind == KindWatch || record.Kind == KindFire || record.Kind == KindSeal {
 		record.Watch = t.machine.State().newWatch()
+	} else if record.Kind == KindSuspend {
+		record.Watch = t.machine.State().watchAfterSuspension()
 	}
 	if record.Usage.Unix != 0 {
 		record.Usage.DiskBytes = t.machine.State().HeldBytes()

@@ -39,6 +39,14 @@ func (s State) newWatch() Watch {
 	return Watch{}
 }
 
+// watchAfterSuspension keeps the times that a suspension has skipped from counting as missed.
+func (s State) watchAfterSuspension() Watch {
+	if release, _ := s.Release(); len(release.Schedules) > 0 && s.Suspended != 0 {
+		return Watch{release.Version, max(s.Watch.SinceUnix, time.Now().Unix())}
+	}
+	return Watch{}
+}
+
 func (s *State) noteFired(dueUnix int64) {
 	if len(s.FiredUnix) == keptFires && s.Watch.Version != 0 {
 		s.Watch.SinceUnix = max(s.Watch.SinceUnix, s.FiredUnix[0]) // which is about to be forgotten
