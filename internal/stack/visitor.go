@@ -11,7 +11,7 @@ import (
 	"tidewell/internal/wait"
 )
 
-var errEvicted = errors.New("it was ended because the app's node is stopping or being drained; try again")
+var errEvicted = errors.New("it was ended because the app was suspended, or its node is stopping or being drained; try again")
 
 // visitor is the caller's side of one visit: a request, a tunnel or a verb.
 type visitor struct {

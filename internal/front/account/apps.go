@@ -105,15 +105,16 @@ func (s Store) Find(ctx context.Context, ids []app.ID) []directory.App {
 	return slices.DeleteFunc(entries, func(entry directory.App) bool { return entry.ID == "" })
 }
 
-// Mend lists each app in its account again, after a shard has lost changes. It returns the accounts that it had to make anew for that.
-func (s Store) Mend(ctx context.Context) (remade []string, _ error) {
+// Mend lists each app in its account again, after a shard has lost changes. It returns the accounts that it had to make anew for that,
+// and the apps of those that are suspended. WasSuspended tells that of a lost account by its apps.
+func (s Store) Mend(ctx context.Context, wasSuspended func([]app.ID) bool) (remade []string, suspended []app.ID, _ error) {
 	owned, gaps := map[app.AccountID][]app.ID{}, new(directory.Gaps)
 	if err := s.Directory.SurveyApps(ctx, gaps, func(entry directory.App) {
 		if owner := entry.ID.Account(); owner != "" {
 			owned[owner] = append(owned[owner], entry.ID)
 		}
 	}); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var failures error
 	for id, apps := range owned {
@@ -122,9 +123,14 @@ func (s Store) Mend(ctx context.Context) (remade []string, _ error) {
 		}
 		a, err := s.Get(ctx, id)
 		if errors.Is(err, ErrUnknown) {
-			if err = s.Add(ctx, New(id)); err == nil {
+			a = New(id)
+			a.Suspended = wasSuspended(apps)
+			if err = s.Add(ctx, a); err == nil {
 				remade = append(remade, id.Name())
 			}
+		}
+		if err == nil && a.Suspended {
+			suspended = append(suspended, apps...)
 		}
 		for _, stack := range apps {
 			if err == nil && !slices.Contains(a.Apps, stack) {
@@ -136,5 +142,5 @@ func (s Store) Mend(ctx context.Context) (remade []string, _ error) {
 		}
 	}
 	slices.Sort(remade)
-	return remade, failures
+	return remade, suspended, failures
 }

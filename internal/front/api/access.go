@@ -130,7 +130,7 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	}
 	given, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if isToken(given, a.Token) || a.NextToken != "" && isToken(given, a.NextToken) {
-		return caller{owner: owner}, nil
+		return caller{owner: owner}, checkWithinAccount(r, needs, owner)
 	}
 	switch grant, err := a.grantOf(r.Context(), given); {
 	case err != nil:
@@ -145,6 +145,18 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	default:
 		return caller{}, beyondGrant(grant)
 	}
+}
+
+// checkWithinAccount keeps the operator's call on behalf of one owner from the rest of the cluster. Apps are left to mayUse and visibleApps.
+func checkWithinAccount(r *http.Request, needs token.Action, owner *app.AccountID) error {
+	switch named := r.PathValue("account"); {
+	case owner == nil, r.PathValue("name") != "", needs == token.Upload:
+	case named == "" && needs != token.Browse:
+		return failure(http.StatusForbidden, "%s is about the whole cluster: leave out the header %s", r.Pattern, client.OwnerHeader)
+	case named != "" && named != owner.Name():
+		return failure(http.StatusForbidden, "the header %s names another account", client.OwnerHeader)
+	}
+	return nil
 }
 
 func beyondGrant(grant token.Grant) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,9 +35,9 @@ func decodeStrictly(body io.Reader, into any) error {
 	return nil
 }
 
-// namedAccount returns the one in the call's path, or else the caller's own. A member gets no other.
+// namedAccount returns the one in the call's path, or else the caller's own. A call on behalf of one gets no other.
 func (a *API) namedAccount(r *http.Request) (account.Account, error) {
-	if own := callerOf(r).grant.Account; own != "" {
+	if own := callerOf(r).account(); own != "" {
 		return a.accounts().Get(r.Context(), own)
 	}
 	name := r.PathValue("account")
@@ -136,13 +137,16 @@ func (a *API) strike(ctx context.Context, id app.ID) {
 }
 
 // mendAccounts ends a recovery.
-func (a *API) mendAccounts(ctx context.Context, out io.Writer) error {
-	remade, err := a.accounts().Mend(ctx)
+func (a *API) mendAccounts(r *http.Request, out io.Writer) error {
+	remade, suspended, err := a.accounts().Mend(r.Context(), func(ids []app.ID) bool { return a.isAnySuspendedWithAccount(r.Context(), ids) })
 	if len(remade) > 0 {
 		fmt.Fprintf(out, "These accounts were lost, and are back with their apps and the default ceilings: %s\n", strings.Join(remade, " "))
 	}
 	if err != nil {
-		return fmt.Errorf("list the apps in their accounts again: %w", err)
+		err = fmt.Errorf("list the apps in their accounts again: %w", err)
 	}
-	return nil
+	if late := a.suspendAgain(r, suspended); late != nil {
+		err = errors.Join(err, failure(http.StatusServiceUnavailable, "repeat `tidewell suspend --account` for the accounts of these apps: %v", late))
+	}
+	return err
 }

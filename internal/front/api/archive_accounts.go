@@ -72,12 +72,14 @@ func (a *API) restoreAccounts(ctx context.Context, roster archive.Roster) (displ
 }
 
 // suspendAsArchived comes before the stack's first release, so that it never serves.
+// The account may have come from a roster that is older than the stack's last point, so its word lifts nothing.
 func (a *API) suspendAsArchived(ctx context.Context, id app.ID, archived app.Suspension) error {
-	if orders, err := a.followingAccount(ctx, id, archived); err != nil || orders == 0 {
+	if orders, err := a.followingAccount(ctx, id, archived); err != nil || orders|archived == 0 {
 		return err
 	}
 	return verb.Suspend(ctx, a.Stacks, id, false, func(orders app.Suspension) (app.Suspension, error) {
-		return a.followingAccount(ctx, id, orders|archived)
+		orders, err := a.followingAccount(ctx, id, orders)
+		return orders | archived, err
 	})
 }
 

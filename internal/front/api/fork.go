@@ -28,6 +28,8 @@ const maxForkDepth = 8
 type forkOrder struct {
 	client.ForkRequest
 	Parent app.ID
+	// ForOperator says that the fork is not to be its parent's account's.
+	ForOperator bool `json:",omitempty"`
 }
 
 func (a *API) markForFork(w http.ResponseWriter, call stackCall) error {
@@ -57,6 +59,10 @@ func (a *API) createFork(call *stackCall) error {
 		return err
 	}
 	order.Parent, call.account = parent.ID, parent.ID.Account()
+	// In the account, the operator's fork would give the customer back what is suspended.
+	if by.owner == nil && call.account != "" && a.summaries(ctx, []directory.App{parent.App})[parent.ID].Suspended != 0 {
+		order.ForOperator, call.account = true, ""
+	}
 	if call.body, err = json.Marshal(order); err != nil {
 		return err
 	}
@@ -75,7 +81,7 @@ func (a *API) fork(w http.ResponseWriter, call stackCall) error {
 	if err := json.Unmarshal(call.body, &order); err != nil {
 		return err
 	}
-	if order.Parent.Account() != call.id.Account() { // only a node of an earlier release asks for that
+	if order.Parent.Account() != call.id.Account() && !order.ForOperator { // only a node of an earlier release asks for that
 		a.undoCreate(call.Context(), call.id)
 		return failure(http.StatusConflict, "%s belongs to an account: fork it through an upgraded node", order.From)
 	}
@@ -88,7 +94,7 @@ func (a *API) fork(w http.ResponseWriter, call stackCall) error {
 		}
 		return explain(err)
 	}
-	forked := client.Forked{URL: a.url(call), Origin: describeOrigin(origin)}
+	forked := client.Forked{URL: a.url(call), Origin: describeOrigin(origin), ForOperator: order.ForOperator}
 	if first.Static == "" {
 		began := time.Now()
 		err = verb.Boot(call.Context(), a.Stacks, call.id, stack.ToFork)
@@ -109,7 +115,7 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 	parent, err := a.Stacks.Confirmed(ctx, order.Parent)
 	if err != nil {
 		return origin, first, err
-	} else if call.limited && parent.Suspended != 0 {
+	} else if parent.Suspended != 0 && (call.limited || call.id.Account() != "") {
 		return origin, first, refuseSuspended(order.Parent, parent.Suspended)
 	}
 	origin = ledger.Origin{Parent: order.Parent, Depth: parent.Origin.Depth + 1}

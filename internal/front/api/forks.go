@@ -97,5 +97,5 @@ func (a *API) openFork(w http.ResponseWriter, r *http.Request) error {
 	if err := a.Cluster.Repair.OpenFork(r.Context(), f, name); err != nil || original.Account() == "" {
 		return Answer(w, struct{}{}, err)
 	}
-	return Answer(w, struct{}{}, a.mendAccounts(r.Context(), io.Discard))
+	return Answer(w, struct{}{}, a.mendAccounts(r, io.Discard))
 }

@@ -117,11 +117,11 @@ func gapsFor(r *http.Request) *directory.Gaps {
 // visibleApps returns up to scan of the caller's apps, and the name after which more may follow. For an account it reads only that account's.
 func (a *API) visibleApps(r *http.Request, paging client.Paging, scan int, gaps *directory.Gaps) (apps []directory.App, next string, err error) {
 	by := callerOf(r)
-	if !by.limited && r.PathValue("account") == "" {
+	if !by.limited && by.account() == "" && r.PathValue("account") == "" {
 		if apps, err = a.Cluster.Directory.Apps(r.Context(), paging.Prefix, paging.After, scan, gaps); len(apps) == scan {
 			next = apps[scan-1].ID.Name()
 		}
-		return apps, next, err
+		return slices.DeleteFunc(apps, func(entry directory.App) bool { return by.mayUse(entry) != nil }), next, err
 	}
 	owner, err := a.namedAccount(r)
 	ids := slices.DeleteFunc(owner.Apps, func(id app.ID) bool {

@@ -121,7 +121,7 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 			}
 			_ = recoveries.Wait()
 		}
-		err := errors.Join(a.restoreNames(r.Context(), name, others, events.Stderr()), a.mendAccounts(r.Context(), events.Stderr()))
+		err := errors.Join(a.restoreNames(r.Context(), name, others, events.Stderr()), a.mendAccounts(r, events.Stderr()))
 		if failed.Load() > 0 {
 			return client.End{}, failure(http.StatusConflict, "%d of %d were not recovered", failed.Load(), len(found))
 		}

@@ -74,10 +74,35 @@ func (a *API) suspendAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	failures := make([]error, len(owner.Apps))
+	if err := a.haveAllFollow(r, owner.Apps); err != nil {
+		return failure(http.StatusServiceUnavailable, "the account has changed, but not all its apps, so repeat this: %v", err)
+	}
+	return Answer(w, describeAccount(owner), nil)
+}
+
+func (a *API) isAnySuspendedWithAccount(ctx context.Context, ids []app.ID) bool {
+	for _, s := range a.summaries(ctx, a.accounts().Find(ctx, ids)) {
+		if s.Suspended&app.SuspendedWithAccount != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// suspendAgain is for the apps of a suspended account after a loss, as the copy that is left of one may be older than the order.
+func (a *API) suspendAgain(r *http.Request, ids []app.ID) error {
+	known := a.summaries(r.Context(), a.accounts().Find(r.Context(), ids))
+	return a.haveAllFollow(r, slices.DeleteFunc(ids, func(id app.ID) bool {
+		s, answered := known[id] // one that is still lost has its own recovery to come
+		return !answered || s.Suspended&app.SuspendedWithAccount != 0
+	}))
+}
+
+func (a *API) haveAllFollow(r *http.Request, ids []app.ID) error {
+	failures := make([]error, len(ids))
 	var calls errgroup.Group
 	calls.SetLimit(suspensionsAtOnce)
-	for i, id := range owner.Apps {
+	for i, id := range ids {
 		calls.Go(func() error {
 			if err := a.haveFollow(r, id); err != nil && !errors.Is(err, route.ErrNoApp) {
 				failures[i] = fmt.Errorf("%s: %w", id.Name(), err)
@@ -87,9 +112,9 @@ func (a *API) suspendAccount(w http.ResponseWriter, r *http.Request) error {
 	}
 	_ = calls.Wait()
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
-		return failure(http.StatusServiceUnavailable, "the account has changed, but %d of its %d apps have not followed, so repeat this:\n%v", len(failures), len(owner.Apps), errors.Join(failures...))
+		return fmt.Errorf("%d of %d have not followed:\n%w", len(failures), len(ids), errors.Join(failures...))
 	}
-	return Answer(w, describeAccount(owner), nil)
+	return nil
 }
 
 func (a *API) haveFollow(r *http.Request, id app.ID) error {
@@ -98,7 +123,7 @@ func (a *API) haveFollow(r *http.Request, id app.ID) error {
 		return err
 	}
 	ask, answer := r.Clone(r.Context()), heldAnswer{header: http.Header{}}
-	ask.URL = &url.URL{Path: "/v1/apps/" + id.Name() + "/suspension", RawQuery: followParameter}
+	ask.Method, ask.URL = http.MethodPut, &url.URL{Path: "/v1/apps/" + id.Name() + "/suspension", RawQuery: followParameter}
 	err = a.takeHome(&answer, stackCall{Request: ask, id: id, named: named, homeLevel: format.Seven}, a.suspend)
 	if err == nil && answer.status != http.StatusOK {
 		refusal := failure(answer.status, "%s", answer.String())

@@ -22,6 +22,9 @@ func (v *forkVerb) Run(ctx context.Context, api *client.Client) error {
 		return err
 	}
 	fmt.Printf("%s is a fork of %s\n", v.New, describeOrigin(forked.Origin))
+	if forked.ForOperator {
+		fmt.Printf("It belongs to no account, since %s is suspended.\n", v.App.Name)
+	}
 	fmt.Printf("Its schedules, workers and outbound traffic are off, until: tidewell turn on %s schedules workers outbound\n", v.New)
 	if forked.BootFailure != "" {
 		return fmt.Errorf("the fork is made, but did not boot (see `tidewell logs %s`): %s", v.New, forked.BootFailure)

@@ -40,6 +40,8 @@ type Forked struct {
 	Origin      Origin        `json:"origin"`
 	Boot        time.Duration `json:"boot_ns"`
 	BootFailure string        `json:"boot_failure,omitempty"`
+	// ForOperator says that it is not in its parent's account, as the parent is suspended.
+	ForOperator bool `json:"for_operator,omitempty"`
 }
 
 // Fork makes a new app with all of app.Activities off, and boots it. It wakes nothing of the parent.
