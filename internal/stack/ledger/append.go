@@ -28,9 +28,10 @@ func (t *Tenure) Append(record Record) <-chan error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	record.Level, record.Epoch, record.Seq = t.raiseLevel(), t.epoch, t.seq+1
-	if record.Kind == KindWatch || record.Kind == KindFire || record.Kind == KindSeal {
+	switch record.Kind {
+	case KindWatch, KindFire, KindSeal:
 		record.Watch = t.machine.State().newWatch()
-	} else if record.Kind == KindSuspend {
+	case KindSuspend:
 		record.Watch = t.machine.State().watchAfterSuspension()
 	}
 	if record.Usage.Unix != 0 {
