@@ -61,6 +61,7 @@ type process struct {
 	program
 	versionState
 	keysState
+	draftState
 
 	in       *Instance
 	net      *network
@@ -280,6 +281,7 @@ func (p *process) close() {
 		p.cell.Close()
 		p.overlap.abandon()
 		p.unguide()
+		p.closeDraft()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done
 		}

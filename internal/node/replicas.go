@@ -318,11 +318,16 @@ func (n *node) sweepBuilds() {
 	n.builder.Sweep(func(owner string) bool { return api.IsCacheOwnerGone(ctx, n.cluster.Directory, owner) })
 }
 
+// draftLife outlasts the wait of a draft for the image that builds on it.
+const draftLife = 5 * time.Minute
+
 func (n *node) sweep() error {
 	withImages, _ := os.ReadDir(filepath.Join(n.config.Dir, "images"))
 	for _, folder := range withImages {
 		if _, err := n.stacks.Peek(app.ID(folder.Name())); errors.Is(err, stack.ErrUnknown) {
 			n.replicaRemoved(app.ID(folder.Name()))
+		} else if err := n.host.DropStaleDrafts(app.ID(folder.Name()), time.Now().Add(-failpoint.AtMost("DRAFT", draftLife))); err != nil {
+			n.logger.Warn("a draft was not removed", "stack", folder.Name(), "error", err)
 		}
 	}
 	dirs, unlisted := n.cluster.DiscardedReplicas()

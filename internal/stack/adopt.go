@@ -1,12 +1,14 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
@@ -14,8 +16,36 @@ import (
 
 const adoptCall = "stack.adopt"
 
-// PassTo makes another replica the home of a stack that has gone to sleep.
-func (m *Manager) PassTo(ctx context.Context, id app.ID, to peer.ID) error {
+// MoveTo puts the stack to sleep, and makes another replica its home. If that can run it, requests
+// are held for the last step and go on there. Otherwise one cancels the move.
+func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
+	s := m.session(id)
+	if s == nil || s.AwaitClaim(ctx) != nil || s.Running() == nil || !slices.Contains(s.draftTakers(s.Running()), to) {
+		if err := m.Sleep(ctx, id); err != nil {
+			return err
+		}
+		return m.passTo(ctx, id, to)
+	}
+	members, err := m.Groups.Members(directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	m.Keeper.Prefer(id, to)
+	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, Members: members.Index})
+	if err != nil {
+		return err
+	}
+	defer order.resident.tell(life.Recalled{Order: order.id})
+	if err = cmp.Or(s.LostKeys(), m.passTo(ctx, id, to)); errors.Is(err, ErrSleepCancelled) { // by the requests that were held, which should have gone there too
+		if state, unknown := m.Confirmed(ctx, id); unknown == nil && state.Owner == to {
+			return nil
+		}
+	}
+	return err
+}
+
+// passTo makes another replica the home of a stack that has gone to sleep.
+func (m *Manager) passTo(ctx context.Context, id app.ID, to peer.ID) error {
 	if err := m.Keeper.AwaitUpkeep(ctx, id); err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (m *Manager) Close(ctx context.Context) {
 func (m *Manager) evict(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
 		defer m.Pace.Hurry(string(id))()
-		if err := s.sleep(ctx, life.Order{Force: life.Insist}); err != nil {
+		if err := s.sleep(ctx, life.Order{Force: life.Insist, Draft: true}); err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,7 @@ var ErrInUse = life.ErrInUse
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
 // The stack then stays away until ctx ends, and for two minutes more. If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: membersIndex})
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Draft: true, Members: membersIndex})
 }
 
 // HandOverIfAsleep is HandOver for a move that can wait. It ends nothing, and fails with ErrInUse.
@@ -39,9 +39,18 @@ func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, m
 }
 
 func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.Order) error {
+	order, err := m.keepAway(ctx, id, to, how)
+	if err == nil {
+		context.AfterFunc(ctx, func() { order.resident.tell(life.DrainEnded{Order: order.id}) })
+	}
+	return err
+}
+
+// keepAway returns once the stack sleeps and the node has its images. The order, which it closes, then keeps the stack from starting here.
+func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.Order) (placedOrder, error) {
 	how.HandOver = true
 	relax := func() {}
-	if how.Force == life.Insist && m.Active(id) {
+	if how.Force != life.IfAsleep && m.Active(id) {
 		relax = m.Pace.Hurry(string(id))
 	}
 	r := m.lock(id)
@@ -50,17 +59,14 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.
 	defer order.close()
 	if err := order.await(ctx); err != nil {
 		relax()
-		return err
+		return order, err
 	}
 	err := m.Keeper.AwaitUpkeep(ctx, id)
 	if relax(); err == nil {
 		err = m.passImagesOn(ctx, id, to)
 	}
 	r.tell(life.Copied{Order: order.id, Err: err})
-	if err = order.await(ctx); err == nil {
-		context.AfterFunc(ctx, func() { r.tell(life.DrainEnded{Order: order.id}) })
-	}
-	return err
+	return order, order.await(ctx)
 }
 
 func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error {

@@ -50,7 +50,7 @@ func (v Visit) Sleep(ctx context.Context, order Order) error {
 		defer v.user.StopOnly(order.Stop)()
 	}
 	if order.Insist {
-		ordered.Force = life.Insist
+		ordered.Force, ordered.Draft = life.Insist, true
 	} else if order.Evict {
 		ordered.Force = life.Evict
 	}

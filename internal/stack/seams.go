@@ -44,6 +44,7 @@ type Bundles interface {
 // Standby keeps second copies of images.
 type Standby interface {
 	standby.Copies
+	PushDraft(context.Context, app.ID, host.Drafted, peer.ID) error
 	// FetchBlock gets one block of an image from any of the given nodes.
 	FetchBlock(ctx context.Context, id app.ID, part app.Part, ref image.Ref, block image.BlockID, from []peer.ID) ([]byte, error)
 }

@@ -99,6 +99,9 @@ func (s *session) carryOut(effect life.Effect) {
 	case life.Clear:
 		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.clear(ctx, e) })
+	case life.Draft:
+		ctx := s.attempt.within(s.Context())
+		s.run(e.Task, func() error { s.draft(ctx, e); return nil })
 	case life.Save:
 		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.save(ctx, e) })

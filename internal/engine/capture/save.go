@@ -40,6 +40,8 @@ type SaveOptions struct {
 	IgnoresStartTimes bool
 	// Label stays with the image, for LabelOf. Earlier releases ignore it.
 	Label string
+	// Draft is what the package's Draft has stored of the tree. Save takes nil too.
+	Draft *pager.Draft
 }
 
 // Save writes the tree as a durable image. The processes stay as they were, so
@@ -82,6 +84,7 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 	if f.platform = here.Platform(); s.tree.outgrowsVersion2() {
 		f.platform.Build = platform.Upgraded(f.platform.Build)
 	}
+	plan.BuildOn(opts.Draft)
 	ref, err := plan.Write(ctx, opts.Dir, metadata, opts.MemoryBytes, opts.Image)
 	if errors.Is(err, pager.ErrOverLimit) {
 		err = unsupported("more memory than its limit of %d MiB, counting what it has not touched since it woke", opts.MemoryBytes>>20)
@@ -283,12 +286,20 @@ func (s *saver) dropLazilyFreed(ctx context.Context) {
 	}
 }
 
-func (s *saver) readLayout(ctx context.Context) (err error) {
+func (s *saver) newLayout(ctx context.Context) (_ *layout, err error) {
 	if s.mounts, err = proc.Mounts(s.init.PID()); err != nil {
-		return err
+		return nil, err
 	}
 	l := &layout{uid: s.uid, volumes: proc.FUSEDevices(s.mounts), byInode: map[fileKey]int{}, shared: map[[2]uint64]int{}}
 	l.digest, l.keeping, l.byName, l.earlier = digestWithin(ctx), s.keeping, map[string]int{}, sync.OnceValues(s.earlierTree)
+	return l, nil
+}
+
+func (s *saver) readLayout(ctx context.Context) error {
+	l, err := s.newLayout(ctx)
+	if err != nil {
+		return err
+	}
 	if l.paged, err = findPagedMemfds(s.live); err != nil {
 		return err
 	}

@@ -23,17 +23,20 @@ type Draft struct {
 	hashes givenPages      // of what was stored, in any version
 }
 
+// IsDraft reports whether c has nothing but pages.
+func (c *Content) IsDraft() bool { return len(c.Meta)+len(c.Layout) == 0 }
+
 // BuildOn lets the content name the draft's blocks. d may be nil.
 func (w *Writer) BuildOn(d *Draft) { w.draft = d }
 
 // Revise makes the Writer one of the draft's next version. It must end with CommitDraft.
 func (w *Writer) Revise(d *Draft) error {
 	w.draft, w.revises = d, true
-	return w.MarkAsDraft(newName())
+	return w.markAsDraft(newName())
 }
 
-// MarkAsDraft comes before the first block of the image of that name.
-func (w *Writer) MarkAsDraft(name string) error {
+// markAsDraft comes before the first block of the image of that name.
+func (w *Writer) markAsDraft(name string) error {
 	w.draftName = name
 	_ = os.Remove(w.out.folder.path(name + draftSuffix)) // of a copy that was cut short
 	_, err := w.out.create(name + draftSuffix)
@@ -51,6 +54,14 @@ func (w *Writer) NoteStored(id BlockID, page []byte) {
 func (w *Writer) Drafted(id BlockID, page []byte) bool {
 	_, same := w.draft.hashes.compare(id, page)
 	return same
+}
+
+func (d *Draft) hasStored(id BlockID) bool {
+	if d == nil {
+		return false
+	}
+	row, ok := d.hashes.rows.Load(id / rowBlocks)
+	return ok && row.(*givenRow)[id%rowBlocks].Load() != 0
 }
 
 // CommitDraft makes the memories the draft's, and removes what only its last version had. It returns how much it has written.

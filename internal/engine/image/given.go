@@ -60,7 +60,11 @@ func (img *Image) compareGiven(id BlockID, page []byte) (given, same bool) {
 	if img == nil {
 		return false, false
 	}
-	row, ok := img.given.rows.Load(id / rowBlocks)
+	return img.given.compare(id, page)
+}
+
+func (g *givenPages) compare(id BlockID, page []byte) (given, same bool) {
+	row, ok := g.rows.Load(id / rowBlocks)
 	if !ok {
 		return false, false
 	}

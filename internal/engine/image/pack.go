@@ -131,6 +131,10 @@ func (w *Writer) gatherOlder(into *records, ids []BlockID, places []hotPlace) er
 			if page, _ := into.page(id); w.byContent[digest(page)] != id {
 				return fmt.Errorf("block %x changed while it was being saved", id)
 			}
+		} else if w.draft.hasStored(id) {
+			if page, _ := into.page(id); !w.Drafted(id, page) {
+				return fmt.Errorf("block %x changed while it was being saved", id)
+			}
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +14,12 @@ import (
 
 // Prune removes all but the given images from dir. While the folder is in use it does nothing.
 func Prune(dir string, keep ...Ref) error {
+	return prune(dir, func(name string) bool {
+		return slices.ContainsFunc(keep, func(r Ref) bool { return r.Name == name })
+	})
+}
+
+func prune(dir string, keep func(name string) bool) error {
 	f, err := openFolder(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -23,10 +30,7 @@ func Prune(dir string, keep ...Ref) error {
 	if !f.tryExclusive() {
 		return nil
 	}
-	err = f.sweep(func(name string) bool {
-		return slices.ContainsFunc(keep, func(r Ref) bool { return r.Name == name })
-	})
-	if err != nil {
+	if err := f.sweep(keep); err != nil {
 		return fmt.Errorf("prune images: %w", err)
 	}
 	return nil
@@ -58,6 +62,7 @@ func (l Listing) Discard(ref Ref) error {
 	if err := f.addFilesOf(ref.Name, added); err != nil {
 		return fmt.Errorf("discard image: %w", err)
 	}
+	delete(added, ref.Name+draftSuffix)
 	for _, e := range l.entries {
 		delete(added, e.Name())
 	}
@@ -73,14 +78,20 @@ func (f *folder) addFilesOf(name string, files map[string]bool) error {
 	if err != nil {
 		return err
 	}
-	files[name+manifestSuffix] = true
-	for _, h := range m.placement.hotFilesOf(name) {
+	maps.Copy(files, m.placement.filesOf(name))
+	return nil
+}
+
+// filesOf lists the files that the image of that name has, or would have as a draft.
+func (p *placement) filesOf(name string) map[string]bool {
+	files := map[string]bool{name + manifestSuffix: true, name + draftSuffix: true}
+	for _, h := range p.hotFilesOf(name) {
 		files[h.fileName()] = true
 	}
-	for _, l := range m.placement.layers {
+	for _, l := range p.layers {
 		files[l.fileName()] = true
 	}
-	return nil
+	return files
 }
 
 // sweep removes every file that no kept image needs. It needs the exclusive lock, and gives it up.

@@ -56,6 +56,11 @@ func receive(ctx context.Context, peer io.ReadWriter, sender Packing, dir string
 		return err
 	}
 	defer w.Close()
+	if content.IsDraft() {
+		if err := w.markAsDraft(ref.Name); err != nil {
+			return err
+		}
+	}
 	blocks := listBlocks(&content)
 	packed, bare := base.lacks(blocks.live, slices.Concat(blocks.pieces...))
 	switch sender {

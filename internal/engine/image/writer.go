@@ -21,6 +21,10 @@ type Writer struct {
 	source    Source
 	byContent map[[16]byte]BlockID // nil unless StoreEqualPagesOnce was called
 	shared    map[BlockID]bool     // those that Append has returned more than once
+
+	draft     *Draft // may be nil
+	draftName string // if it writes a draft
+	revises   bool   // and that is the next version of draft
 }
 
 // NewWriter starts an image in dir. base may be nil; if not, it must lie in dir and stay open.
@@ -142,9 +146,12 @@ func (w *Writer) commit(ref Ref, c listing, encoded []byte) error {
 // completeLayers sees to it that each live block is in a layer or in the working set.
 func (w *Writer) completeLayers(c listing) error {
 	_, lacking := w.out.placement.split(c.live)
-	var inherited []run
+	var inherited, drafted []run
 	if w.base != nil {
 		inherited, lacking = w.base.placement.split(lacking)
+	}
+	if !w.draft.IsEmpty() {
+		drafted, lacking = w.draft.latest.placement.split(lacking)
 	}
 	var cooled []span
 	for ids := range batches(without(lacking, spansOf(slices.Concat(c.pieces...)))) {
@@ -160,10 +167,14 @@ func (w *Writer) completeLayers(c listing) error {
 		if w.out.placement.sortRuns(); len(cooled) > 0 {
 			return errNotStored
 		}
-		return nil
-	}
-	if err := w.base.eachRecord(w.out.ctx, cooled, w.out.addRecord); err != nil {
+	} else if err := w.base.eachRecord(w.out.ctx, cooled, w.out.addRecord); err != nil {
 		return err
+	}
+	if !w.draft.IsEmpty() {
+		w.adoptDraft(inherited, drafted)
+		return nil
+	} else if w.base == nil {
+		return nil
 	}
 	// Compact normally keeps the layers far fewer. This bounds them if it never gets its turn.
 	return w.base.carryOver(w.out, c.Memories, inherited, overdue)

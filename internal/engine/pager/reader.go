@@ -20,6 +20,8 @@ type pageReader struct {
 	// forked keeps to the file. The system call pins pages, which gives the process its own copy
 	// of each that it shares with a fork, and can push the part over its memory limit.
 	forked bool
+	// running takes what cannot be read for zeros: it may have been unmapped.
+	running bool
 }
 
 type readBuffer [readBatchPages * pageSize]byte
@@ -78,7 +80,7 @@ func (r *pageReader) read(batch []piece, buffer *readBuffer) error {
 		}
 		n, err := r.file.ReadAt(into, int64(p.Start*pageSize))
 		pastEnd := p.mayBeCut && errors.Is(err, unix.EIO) || r.pid == 0 && errors.Is(err, io.EOF)
-		if err != nil && !pastEnd {
+		if err != nil && !pastEnd && !r.running {
 			return fmt.Errorf("read the page at %#x: %w", p.Start*pageSize+uint64(n), err)
 		}
 		clear(into[n:])

@@ -24,11 +24,7 @@ var ErrOverLimit = errors.New("it has more memory than its limit")
 
 // Write stores the image durably in dir, which must be prev's folder. memoryBytes is the tree's limit, or 0 if that is ample.
 func (p *Plan) Write(ctx context.Context, dir string, meta []byte, memoryBytes int64, opts image.Options) (image.Ref, error) {
-	var base *image.Image
-	if p.prev != nil {
-		base = p.prev.image
-	}
-	w, err := image.NewWriter(ctx, dir, base, opts)
+	w, err := p.newWriter(ctx, dir, opts)
 	if err != nil {
 		return image.Ref{}, err
 	}
@@ -56,6 +52,14 @@ func (p *Plan) Write(ctx context.Context, dir string, meta []byte, memoryBytes i
 	return w.Commit(content)
 }
 
+func (p *Plan) newWriter(ctx context.Context, dir string, opts image.Options) (*image.Writer, error) {
+	var base *image.Image
+	if p.prev != nil {
+		base = p.prev.image
+	}
+	return image.NewWriter(ctx, dir, base, opts)
+}
+
 // source is a frozen memory that is being saved.
 type source struct {
 	reader *pageReader
@@ -63,10 +67,12 @@ type source struct {
 	shown  []mapping // where it has the pages of old
 	// rewritten gets the pages that were written to and are as before. It is nil for an object, whose writes are not noted.
 	rewritten map[uint64]bool
+	drafted   *image.Memory // may be nil
 }
 
 // store returns the block of a page that may have changed. One that was in the working set is likely to stay in it, and to change again.
-func (src source) store(w *image.Writer, page uint64, content []byte) (image.BlockID, error) {
+func (src source) store(w *image.Writer, page uint64, content []byte) (id image.BlockID, _ error) {
+	defer func() { w.NoteStored(id, content) }()
 	if src.old != nil {
 		if e, stored := src.old.At(page); stored && w.Unchanged(e.ID, content) {
 			if src.rewritten != nil {
@@ -88,7 +94,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, nil})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
@@ -102,13 +108,17 @@ func (p *Plan) openSources() (sources []source, err error) {
 
 func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source) (image.Content, error) {
 	l := layout{Version: layoutVersion}
-	if p.prev != nil {
+	if p.showDraft(w, sources); p.prev != nil && !p.isOfRunning {
 		p.prev.passOn(&l)
 		defer p.prev.recordHeirs(sources)
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
-		heads, err := sp.writeHeads(ctx, w, sources[i])
+		var heads map[uint64]image.BlockID
+		var err error
+		if sp.pieces, err = sources[i].sift(ctx, w, sp.pieces); err == nil {
+			heads, err = sp.writeHeads(ctx, w, sources[i])
+		}
 		if err == nil {
 			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], heads)
 		}
@@ -128,7 +138,9 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 		}
 		l.ObjectBytes = append(l.ObjectBytes, size)
 	}
-	p.chooseWorkingSet(sources, memories, l.Spaces)
+	if !p.isOfRunning {
+		p.chooseWorkingSet(sources, memories, l.Spaces)
+	}
 	encoded, err := cbor.Marshal(l)
 	return image.Content{Layout: encoded, Memories: memories}, err
 }

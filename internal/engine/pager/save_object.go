@@ -48,7 +48,11 @@ func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m 
 		}
 	}
 	addFilledBefore(allPages.End)
-	return info.Size(), writePieces(ctx, w, *src, plan.pieces, m, nil)
+	pieces, err := src.sift(ctx, w, plan.pieces)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), writePieces(ctx, w, *src, pieces, m, nil)
 }
 
 // findObject returns the object that has that memfd, or nil. p may be nil.

@@ -104,6 +104,11 @@ func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.Bl
 	return nil, errors.ErrUnsupported
 }
 
+// PushDraft is a copy of nothing that could run.
+func (r *runner) PushDraft(ctx context.Context, id app.ID, _ host.Drafted, to peer.ID) error {
+	return r.Push(ctx, id, host.Sealed{}, to)
+}
+
 func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer.ID) error {
 	r.take(200 * time.Millisecond)
 	if to == r.images.slow && !wait.For(ctx, time.Minute) {
@@ -309,6 +314,17 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 	}
 	return statuses
 }
+
+// Draft finds anything from nothing to a large heap.
+func (i *instance) Draft(ctx context.Context, send func(host.Drafted)) (int64, error) {
+	if i.runner.take(100 * time.Millisecond); ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	send(host.Drafted{Part: app.Web})
+	return 1 << i.runner.dice.IntN(31), nil
+}
+
+func (*instance) DropDrafts() {}
 
 // Save keeps the images of parts that never ran. A renewal keeps only the cache's value.
 func (i *instance) Save(ctx context.Context) (host.Sealed, error) {

@@ -76,6 +76,13 @@ type (
 		// Guests has the guests' processes ended too, and new ones refused until Cancel or End.
 		Guests bool
 	}
+	// Draft stores and copies what it can while the stack serves, for the Save to build on. That is held until Cancel or End.
+	Draft struct {
+		effect
+		Task Task
+		// Within is the most that it may take.
+		Within time.Duration
+	}
 	// Save freezes the stack, and makes images that match its volumes.
 	Save struct {
 		effect
@@ -108,7 +115,7 @@ type (
 
 // The other effects.
 type (
-	// Cancel cuts short a TakeTurn, Clear or Save that is out, and lets go of what those hold.
+	// Cancel cuts short a TakeTurn, Clear, Draft or Save that is out, and lets go of what those hold.
 	Cancel struct{ effect }
 	// CutOff tells the visits that are inside to end, though the epoch goes on.
 	CutOff struct {

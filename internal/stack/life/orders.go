@@ -27,6 +27,8 @@ const (
 	Insist
 	// IfAsleep ends nothing, and fails with ErrInUse.
 	IfAsleep
+	// Hold holds new visits for a moment, and ends none: it fails if some outlast that.
+	Hold
 )
 
 // Order asks for a sleep. One sleep answers all the orders that wait, and is as forceful as the strongest.
@@ -36,6 +38,8 @@ type Order struct {
 	Stop bool
 	// StopIfFull sets Stop for the next try, once the images have not fitted on the disk.
 	StopIfFull bool
+	// Draft has an eviction begin its save while the stack still serves. It ends for the next try once the images have not fitted on the disk.
+	Draft bool
 	// By, if set, is when the stack must be saved and copied.
 	By time.Time
 	// HandOver keeps the stack away from then on, since its replica is to go from among the Members of that index.
@@ -56,7 +60,7 @@ type order struct {
 	tried  bool // the sleep that is under way is on its behalf
 }
 
-func (o *order) evicts() bool { return o.Force == Evict || o.Force == Insist }
+func (o *order) evicts() bool { return o.Force == Evict || o.Force == Insist || o.Force == Hold }
 
 // patience is how long the order waits for visits that it may not end.
 func (o *order) patience() time.Duration {
@@ -102,6 +106,7 @@ func (l *Life) failSleep(err error) {
 		if o.tried = false; tried && o.Force == Insist && l.now.Sub(o.placed) <= insistFor {
 			o.retry = l.now.Add(retryPause)
 			o.Stop = o.Stop || o.StopIfFull && errors.Is(err, syscall.ENOSPC)
+			o.Draft = o.Draft && !errors.Is(err, syscall.ENOSPC)
 			return false
 		}
 		return tried

@@ -15,7 +15,10 @@ type Busy string
 
 func (b Busy) Error() string { return string(b) }
 
-var errStillOpen = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
+var (
+	errStillOpen = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
+	errOutlasted = fmt.Errorf("%w: slow requests or tunnels were still open", ErrCancelled)
+)
 
 // sleep is one attempt, from Queuing or Vacating on.
 type sleep struct {
@@ -78,10 +81,13 @@ func (l *Life) gotTurn(err error) {
 	l.save()
 }
 
+func (l *Life) mustStop() bool {
+	return slices.ContainsFunc(l.orders, func(o *order) bool { return o.Stop })
+}
+
 func (l *Life) save() {
-	stop := slices.ContainsFunc(l.orders, func(o *order) bool { return o.Stop })
 	l.moveTo(Saving)
-	l.emit(Save{Task: l.nextTask(), Stop: stop, Hurried: l.epoch.eviction != nil, Unasked: l.epoch.sleep.unasked})
+	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: l.epoch.sleep.unasked})
 }
 
 func (l *Life) saved(err error) {

@@ -19,6 +19,8 @@ const (
 	briefHold = 500 * time.Millisecond
 	// maxReprieves is how often a stack that is being vacated serves on beside slow requests.
 	maxReprieves = 2
+	// longestDraft is for an order without a time of its own.
+	longestDraft = 2 * time.Minute
 	// savingShare is the part of an order's time that is kept for the save and its copy.
 	savingShare = 8
 )
@@ -30,7 +32,7 @@ const (
 type door uint8
 
 const (
-	open   door = iota // until the settled visits, the guests and the old versions have gone
+	open   door = iota // until the settled visits, the guests and the old versions have gone, and a draft is made
 	shut               // for the late visits to end
 	ajar               // for the slow ones among those. Only their like is held
 	locked             // for the late visits to end, or be cut off
@@ -42,6 +44,8 @@ type eviction struct {
 	reprieves  int
 	heldRoutes map[string]bool
 	cleared    bool // a Clear has been issued, and nothing has happened since that needs another
+	drafted    bool // the same for a Draft
+	draft      Task // the latest of those
 	dismissed  bool // the guests' time is up
 }
 
@@ -101,9 +105,13 @@ func (l *Life) vacating() {
 		return
 	}
 	e, count, limits := l.epoch.eviction, &l.visits.count, l.limits()
+	if l.onlyHolds() {
+		l.holding(limits)
+		return
+	}
 	switch e.door {
 	case open:
-		if l.isClear(limits) && (count[settled] == 0 || l.reached(limits.graceEnd(e.since))) {
+		if l.isClear(limits) && (count[settled] == 0 || l.reached(limits.graceEnd(e.since))) && l.isDrafted(limits) {
 			l.shutDoor(limits)
 		}
 	case shut:
@@ -124,6 +132,29 @@ func (l *Life) vacating() {
 	}
 }
 
+func (l *Life) onlyHolds() bool {
+	return !slices.ContainsFunc(l.orders, func(o *order) bool { return o.evicts() && o.Force != Hold })
+}
+
+// holding is vacating for orders that end no visit.
+func (l *Life) holding(limits limits) {
+	e, lasts := l.epoch.eviction, false
+	switch {
+	case e.door != open && l.visits.inside() == 0:
+		l.save()
+	case e.door != open:
+		lasts = l.reached(e.since.Add(briefHold))
+	case !l.isClear(limits):
+	case l.visits.count[settled] > 0:
+		lasts = l.reached(limits.graceEnd(e.since))
+	case l.isDrafted(limits):
+		l.setDoor(locked)
+	}
+	if lasts {
+		l.answerOrders(errOutlasted, (*order).evicts)
+	}
+}
+
 // isClear works towards a stack in which nothing would hold a freeze up, and reports whether it is there.
 // A guest need have no process in the stack, as in a build, so one that is dismissed is not waited for.
 func (l *Life) isClear(limits limits) bool {
@@ -135,11 +166,15 @@ func (l *Life) isClear(limits limits) bool {
 				l.emit(Dismiss{Visit: id})
 			}
 		}
-		l.clearAgain()
+		l.clearAgain(l.visits.count[guest] > 0)
 	}
 	if !e.cleared && !l.working {
 		e.cleared = true
-		l.emit(Clear{Task: l.nextTask(), Drain: RequestGrace, Within: limits.cutoff.Sub(l.now), Guests: e.dismissed})
+		drain := RequestGrace
+		if l.onlyHolds() {
+			drain = guestGrace // as long as they have in any case
+		}
+		l.emit(Clear{Task: l.nextTask(), Drain: drain, Within: limits.cutoff.Sub(l.now), Guests: e.dismissed})
 	}
 	if l.visits.count[guest] > 0 && (!e.dismissed || l.working) {
 		l.answerOrders(ErrGuests, func(o *order) bool { return l.reached(o.placed.Add(o.patience())) })
@@ -148,8 +183,23 @@ func (l *Life) isClear(limits limits) bool {
 	return !l.working
 }
 
-func (l *Life) clearAgain() {
-	if l.epoch.eviction.cleared = false; l.working {
+// isDrafted comes last before the door shuts, so that the draft is fresh. The caller has seen that no task is out.
+func (l *Life) isDrafted(limits limits) bool {
+	e, left := l.epoch.eviction, limits.cutoff.Sub(l.now)
+	wanted := slices.ContainsFunc(l.orders, func(o *order) bool { return o.Draft }) && !l.mustStop()
+	if e.drafted || !wanted || left <= 0 {
+		return true
+	}
+	e.drafted, e.draft = true, l.nextTask()
+	l.emit(Draft{Task: e.draft, Within: min(left, longestDraft)})
+	return false
+}
+
+// clearAgain lets a Draft go on, unless it keeps a dismissed guest waiting. One that a guest has let go stale is repeated.
+func (l *Life) clearAgain(forGuest bool) {
+	e := l.epoch.eviction
+	cancels := l.working && (l.task != e.draft || e.dismissed && forGuest)
+	if e.cleared, e.drafted = false, e.drafted && !cancels && !forGuest; cancels {
 		l.emit(Cancel{})
 	}
 }

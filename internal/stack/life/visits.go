@@ -238,7 +238,7 @@ func (l *Life) leave(e Left) {
 		l.epoch.heraldedUntil = l.now.Add(heraldLead)
 	}
 	if v.standing == guest && l.phase == Vacating && l.epoch.eviction.door == open {
-		l.clearAgain() // a deploy leaves an old version behind
+		l.clearAgain(true) // a deploy leaves an old version behind
 	}
 }
 

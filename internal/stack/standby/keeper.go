@@ -68,8 +68,9 @@ type Keeper struct {
 
 // notes are what a Keeper has in mind about one stack. To lose them costs only time.
 type notes struct {
-	standby standbyCopy
-	upkeep  *upkeep
+	standby   standbyCopy
+	preferred peer.ID // see Prefer
+	upkeep    *upkeep
 }
 
 // NewKeeper returns a Keeper that works until ctx ends, and serves its peer call.

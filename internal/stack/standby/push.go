@@ -9,6 +9,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
 	"tidewell/internal/stack/ledger"
 )
 
@@ -28,7 +29,7 @@ type standbyCopy struct {
 }
 
 func (k *Keeper) noteStandby(id app.ID, copied standbyCopy) {
-	k.note(id, func(n *notes) { n.standby = copied })
+	k.note(id, func(n *notes) { n.standby, n.preferred = copied, 0 })
 }
 
 // HasCopied reports whether any images of the stack are known to have had a standby. It needs no state, unlike StandbyOf.
@@ -49,12 +50,12 @@ func (k *Keeper) canRun(node peer.ID, state ledger.State) bool {
 // pushOrder lists the replicas that can run the images. It starts with one that has most of the pages, so that the copy is only of those that changed.
 // One whose log lags comes last: it could not wake the images until it has caught up.
 func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
-	last := k.notesOn(id).standby.node
+	n := k.notesOn(id)
 	nodes := slices.DeleteFunc(k.OtherReplicas(id), func(node peer.ID) bool { return k.NoStandby || !k.canRun(node, state) })
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}
-	for _, node := range []peer.ID{state.Former, last} {
+	for _, node := range []peer.ID{n.preferred, state.Former, n.standby.node} {
 		if at := slices.Index(nodes, node); at >= 0 {
 			nodes[0], nodes[at] = node, nodes[0]
 			break
@@ -67,6 +68,17 @@ func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	}
 	lagging := slices.DeleteFunc(k.Groups.Lagging(directory.GroupID(id)), func(node peer.ID) bool { return !slices.Contains(nodes, node) })
 	return append(slices.DeleteFunc(nodes, func(node peer.ID) bool { return slices.Contains(lagging, node) }), lagging...)
+}
+
+// Prefer has the next copy go to that node first, if it can take it.
+func (k *Keeper) Prefer(id app.ID, node peer.ID) { k.note(id, func(n *notes) { n.preferred = node }) }
+
+// DraftTakers lists the replicas that are fit to be the standby of a stack that still runs here, the best first.
+func (k *Keeper) DraftTakers(id app.ID, state ledger.State, hasRoom func(peer.ID) bool) []peer.ID {
+	state.Sealed = host.Sealed{}
+	return slices.DeleteFunc(k.pushOrder(id, state), func(node peer.ID) bool {
+		return !hasRoom(node) || k.Platform != nil && !k.Platform(node).CanRun(k.Platform(k.self))
+	})
 }
 
 // withRoom keeps the stand-ins for a zone's standbys from filling the other disks. A home that leaves takes any.

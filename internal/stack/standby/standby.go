@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
@@ -65,6 +66,8 @@ type imageName struct {
 	Block image.BlockID `cbor:"4,keyasint,omitempty"`
 	// Beside is the image of the same part and seal that was sent before this one, if any.
 	Beside image.Ref `cbor:"8,keyasint,omitzero"`
+	// IsDraft says that another copy will follow at once. Beside is then the image that the part runs from.
+	IsDraft bool `cbor:"9,keyasint,omitempty"`
 }
 
 // copyHeader opens a copy. Hurried says that requests are held for it.
@@ -116,6 +119,13 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 	// An older node keeps no files, and its images are good while its own are the same.
 	_, _ = peer.Call[struct{}](ctx, c.Peers, to, filesCall, sentImages{id, host.Sealed{Parts: sealed.Parts}})
 	return nil
+}
+
+// PushDraft copies a part's draft to a node, which then lacks few blocks of its next image.
+func (c *Copier) PushDraft(ctx context.Context, id app.ID, d host.Drafted, to peer.ID) error {
+	ctx, stop := c.Peers.WhileAnswering(ctx, to)
+	defer stop()
+	return c.send(ctx, imageName{ID: id, Part: d.Part, Ref: d.Ref, Beside: d.Woken, IsDraft: true}, to)
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
@@ -187,6 +197,9 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 	if err := c.takeImage(ctx, conn, asked); err != nil {
 		return err
 	}
+	if name.IsDraft {
+		failpoint.HitFor(name.ID.Name(), "draft.received")
+	}
 	return c.tidyAfter(ctx, name)
 }
 
@@ -198,7 +211,7 @@ func (c *Copier) tidyAfter(ctx context.Context, name imageName) error {
 		return err
 	}
 	dir := c.ImageDir(name.ID, name.Part)
-	if err := image.Prune(dir, append(needs.Images(name.Part), name.Ref, name.Beside)...); err != nil {
+	if err := image.Prune(dir, append(needs.Images(name.Part), name.Ref, name.Beside)...); err != nil || name.IsDraft {
 		return err
 	}
 	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))

@@ -8,7 +8,7 @@ import (
 	"tidewell/internal/stack"
 )
 
-// Move puts the stack to sleep and makes another replica its home. No part runs for it.
+// Move puts the stack to sleep and makes another replica its home. No part runs for it, but for the requests that it has held.
 // It belongs on the node that Locate finds, which has the images even if the owner has left.
 func Move(ctx context.Context, m *stack.Manager, id app.ID, to peer.ID) error {
 	if state, _ := m.Peek(id); state.Open && !m.Active(id) { // a crash may have left it so, and only an owner can seal
@@ -18,8 +18,5 @@ func Move(ctx context.Context, m *stack.Manager, id app.ID, to peer.ID) error {
 		}
 		v.Leave()
 	}
-	if err := m.Sleep(ctx, id); err != nil {
-		return err
-	}
-	return m.PassTo(ctx, id, to)
+	return m.MoveTo(ctx, id, to)
 }

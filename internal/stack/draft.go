@@ -1,0 +1,85 @@
+package stack
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/host"
+	"tidewell/internal/stack/life"
+	"tidewell/internal/store/room"
+)
+
+// A stack that must leave has its memory stored and sent while it serves, in rounds that each take what has
+// changed during the last. Requests are held only for the rest. See journal/design/moving-while-it-runs.md.
+const (
+	// A round that finds less than smallRoundBytes leaves too little for another, unless it is the first and has taken over quickRound.
+	smallRoundBytes, quickRound = 8 << 20, 200 * time.Millisecond
+	mostRounds                  = 8
+)
+
+// draft fails only by leaving more to the save. Its drafts last until ctx ends.
+func (s *session) draft(ctx context.Context, d life.Draft) {
+	m, instance := s.manager, s.Running()
+	if instance == nil || !hasRoomForDrafts(instance, m.ownDiskFree()) {
+		return
+	}
+	context.AfterFunc(ctx, instance.DropDrafts)
+	takers := s.draftTakers(instance)
+	defer func() {
+		if len(takers) > 0 {
+			m.Keeper.Prefer(s.ID, takers[0])
+		}
+	}()
+	// What the first round writes is needed in any case. All else must leave time for a standby that proves too slow.
+	needed, cancel := context.WithTimeout(ctx, d.Within)
+	defer cancel()
+	optional, cancel := context.WithTimeout(ctx, d.Within/2)
+	defer cancel()
+	for round, lastBytes, writing := 1, int64(0), needed; round <= mostRounds && writing.Err() == nil; round, writing = round+1, optional {
+		var refused atomic.Bool
+		began := time.Now()
+		bytes, err := instance.Draft(writing, func(drafted host.Drafted) {
+			if len(takers) > 0 && m.Standby.PushDraft(optional, s.ID, drafted, takers[0]) != nil {
+				refused.Store(true)
+			}
+		})
+		m.Logger.Debug("stack was drafted", "stack", s.ID, "round", round, "bytes", bytes, "took", time.Since(began), "error", err)
+		failpoint.HitFor(s.ID.Name(), "draft.sent")
+		switch {
+		case err != nil:
+			if writing.Err() == nil {
+				m.Logger.Warn("stack could not be saved while it ran", "stack", s.ID, "error", err)
+				instance.DropDrafts() // the disk may be full
+			}
+			return
+		case refused.Load():
+			takers, lastBytes = takers[1:], 0
+		case isWorthARound(lastBytes, bytes, time.Since(began)):
+			lastBytes = max(bytes, smallRoundBytes)
+		default:
+			return
+		}
+	}
+}
+
+// hasRoomForDrafts allows for two rounds and a save that each store everything.
+func hasRoomForDrafts(instance Instance, freeBytes int64) bool {
+	return !room.MayBeShort(freeBytes - 3*instance.ResidentBytes())
+}
+
+// draftTakers lists the replicas that could be sent the drafts, the best first.
+func (s *session) draftTakers(instance Instance) []peer.ID {
+	m := s.manager
+	return m.Keeper.DraftTakers(s.ID, s.State(), func(node peer.ID) bool { return hasRoomForDrafts(instance, m.freeIfUp(node)) })
+}
+
+// isWorthARound follows one. lastBytes is 0 if that was the first for its standby. A program that keeps up with the rounds gets no more.
+func isWorthARound(lastBytes, bytes int64, took time.Duration) bool {
+	if lastBytes == 0 {
+		return took > quickRound
+	}
+	return bytes >= smallRoundBytes && bytes < lastBytes*3/4
+}
