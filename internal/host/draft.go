@@ -37,6 +37,8 @@ type draftState struct {
 // Draft stores what the running parts have changed, while they run on, so that a Save has only the rest to write.
 // It passes each part's draft to send, and returns how much was new. It may be repeated. DropDrafts must follow.
 func (in *Instance) Draft(ctx context.Context, send func(Drafted)) (newBytes int64, err error) {
+	defer in.traffic.putOffSurveys()()
+	in.surveyForDrafts(ctx)
 	var total atomic.Int64
 	failures := in.eachRunning(func(name app.Part, proc *process) error {
 		ref, bytes, err := in.parts[name].revise(ctx, proc)
@@ -55,6 +57,23 @@ func (in *Instance) Draft(ctx context.Context, send func(Drafted)) (newBytes int
 		err = errors.Join(err, fmt.Errorf("draft %s: %w", name, failure))
 	}
 	return total.Load(), err
+}
+
+func (in *Instance) surveyForDrafts(ctx context.Context) {
+	in.sleepMu.Lock()
+	defer in.sleepMu.Unlock()
+	in.eachRunning(func(_ app.Part, proc *process) error {
+		if proc.frozen == nil {
+			proc.surveyForDraft(ctx)
+		}
+		return nil
+	})
+}
+
+func (p *process) hasDraft() bool {
+	p.draftMu.Lock()
+	defer p.draftMu.Unlock()
+	return !p.draft.IsEmpty()
 }
 
 // revise returns no draft of a process that is leaving.

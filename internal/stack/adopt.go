@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
 )
@@ -24,7 +25,7 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 		if err := m.Sleep(ctx, id); err != nil {
 			return err
 		}
-		return m.passTo(ctx, id, to)
+		return m.PassTo(ctx, id, to)
 	}
 	members, err := m.Groups.Members(directory.GroupID(id))
 	if err != nil {
@@ -36,16 +37,22 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 		return err
 	}
 	defer order.resident.tell(life.Recalled{Order: order.id})
-	if err = cmp.Or(s.LostKeys(), m.passTo(ctx, id, to)); errors.Is(err, ErrSleepCancelled) { // by the requests that were held, which should have gone there too
+	state, err := m.Peek(id)
+	if err == nil && !state.Open {
+		err = m.askToAdopt(ctx, id, state.State, to)
+	} else if err == nil {
+		err = ErrSleepCancelled
+	}
+	if errors.Is(err, ErrSleepCancelled) { // by the requests that were held, which should have gone there too
 		if state, unknown := m.Confirmed(ctx, id); unknown == nil && state.Owner == to {
-			return nil
+			err = nil
 		}
 	}
-	return err
+	return cmp.Or(err, s.LostKeys())
 }
 
-// passTo makes another replica the home of a stack that has gone to sleep.
-func (m *Manager) passTo(ctx context.Context, id app.ID, to peer.ID) error {
+// PassTo makes another replica the home of a stack that has gone to sleep.
+func (m *Manager) PassTo(ctx context.Context, id app.ID, to peer.ID) error {
 	if err := m.Keeper.AwaitUpkeep(ctx, id); err != nil {
 		return err
 	}
@@ -65,7 +72,11 @@ func (m *Manager) passTo(ctx context.Context, id app.ID, to peer.ID) error {
 			return Unavailable(err)
 		}
 	}
-	_, err = peer.Call[struct{}](ctx, m.Peers, to, adoptCall, relay{Ask: Ask{ID: id, Cause: string(ToMove)}, Epoch: state.Epoch, Revision: state.Revision})
+	return m.askToAdopt(ctx, id, state.State, to)
+}
+
+func (m *Manager) askToAdopt(ctx context.Context, id app.ID, state ledger.State, to peer.ID) error {
+	_, err := peer.Call[struct{}](ctx, m.Peers, to, adoptCall, relay{Ask: Ask{ID: id, Cause: string(ToMove)}, Epoch: state.Epoch, Revision: state.Revision})
 	return err
 }
 

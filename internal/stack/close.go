@@ -19,9 +19,11 @@ func (m *Manager) Close(ctx context.Context) {
 	for _, id := range m.Held() {
 		evictions.Go(func() {
 			m.awaitCatchUp(ctx, id)
+			wasAwake := m.Active(id)
 			err := m.evict(ctx, id)
-			// An earlier copy may have failed. One that did not costs only a comparison.
-			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
+			// An earlier copy may have failed. One that did not costs only a comparison, unless held requests are waking it.
+			state, _ := m.Peek(id)
+			if justCopied := wasAwake && m.Keeper.StandbyOf(id, state.State) != 0; err == nil && !justCopied && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
 				err = m.Keeper.PushToStandby(ctx, id, state.State)
 			}
 			if err != nil && !m.IsGone(id) {
@@ -30,6 +32,9 @@ func (m *Manager) Close(ctx context.Context) {
 		})
 	}
 	evictions.Wait()
+	settling, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	m.Outbox.SettleAll(settling)
 	m.cancel()
 	m.background.Wait()
 	m.Keeper.Wait()

@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/store/room"
 )
@@ -17,7 +18,9 @@ import (
 const (
 	// A round that finds less than smallRoundBytes leaves too little for another, unless it is the first and has taken over quickRound.
 	smallRoundBytes, quickRound = 8 << 20, 200 * time.Millisecond
-	mostRounds                  = 8
+	// A rest of up to smallRestBytes is copied beside the tear-down, and gets copyPatience beyond that.
+	smallRestBytes, copyPatience = 64 << 20, 500 * time.Millisecond
+	mostRounds                   = 8
 )
 
 // draft fails only by leaving more to the save. Its drafts last until ctx ends.
@@ -26,6 +29,7 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 	if instance == nil || !hasRoomForDrafts(instance, m.ownDiskFree()) {
 		return
 	}
+	s.draftAt.Store(0)
 	context.AfterFunc(ctx, instance.DropDrafts)
 	takers := s.draftTakers(instance)
 	defer func() {
@@ -60,8 +64,33 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 		case isWorthARound(lastBytes, bytes, time.Since(began)):
 			lastBytes = max(bytes, smallRoundBytes)
 		default:
+			if len(takers) > 0 && bytes < smallRestBytes {
+				s.draftAt.Store(uint64(takers[0]))
+			}
 			return
 		}
+	}
+}
+
+// copyBesideTearDown sends the sealed images after their drafts, and then the held requests. What end cuts short is left to the Keeper.
+func (s *session) copyBesideTearDown(state ledger.State) (end func()) {
+	m, to := s.manager, peer.ID(s.draftAt.Load())
+	if to == 0 || !s.view().Evicting || !m.Keeper.HasImages(s.ID, state) {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(m.ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if m.Keeper.CopyTo(ctx, s.ID, state, to) == nil {
+			failpoint.HitFor(s.ID.Name(), "draft.completed")
+			s.resident.tell(life.Relieved{Epoch: s.number})
+		}
+	}()
+	return func() {
+		defer cancel()
+		defer time.AfterFunc(copyPatience, cancel).Stop()
+		<-done
 	}
 }
 

@@ -49,8 +49,8 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.
 // keepAway returns once the stack sleeps and the node has its images. The order, which it closes, then keeps the stack from starting here.
 func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.Order) (placedOrder, error) {
 	how.HandOver = true
-	relax := func() {}
-	if how.Force != life.IfAsleep && m.Active(id) {
+	relax, wasAwake := func() {}, m.Active(id)
+	if how.Force != life.IfAsleep && wasAwake {
 		relax = m.Pace.Hurry(string(id))
 	}
 	r := m.lock(id)
@@ -62,7 +62,9 @@ func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.
 		return order, err
 	}
 	err := m.Keeper.AwaitUpkeep(ctx, id)
-	if relax(); err == nil {
+	state, _ := m.Peek(id)
+	justCopied := wasAwake && m.Keeper.StandbyOf(id, state.State) == to // and held requests may be waking it
+	if relax(); err == nil && !justCopied {
 		err = m.passImagesOn(ctx, id, to)
 	}
 	r.tell(life.Copied{Order: order.id, Err: err})

@@ -64,7 +64,7 @@ func (d *Draft) hasStored(id BlockID) bool {
 	return ok && row.(*givenRow)[id%rowBlocks].Load() != 0
 }
 
-// CommitDraft makes the memories the draft's, and removes what only its last version had. It returns how much it has written.
+// CommitDraft makes the memories the draft's, and removes what only its last version had. It returns the size of the pages that were new.
 func (w *Writer) CommitDraft(memories []Memory) (_ Ref, bytes int64, err error) {
 	c, d := Content{Memories: memories}, w.draft
 	encoded := c.encode()
@@ -82,9 +82,9 @@ func (w *Writer) CommitDraft(memories []Memory) (_ Ref, bytes int64, err error) 
 			delete(d.own, name)
 		}
 	}
-	for i, l := range w.out.placement.layers {
+	for _, l := range w.out.placement.layers {
 		if d.own[l.fileName()] && !earlier[l.fileName()] {
-			bytes += int64(w.out.placement.indexes[i].bytes)
+			bytes += int64(l.Slots) * PageSize
 		}
 	}
 	next, err := Open(w.out.folder.Name(), ref, w.out.opts)

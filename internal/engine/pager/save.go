@@ -67,6 +67,7 @@ type source struct {
 	shown  []mapping // where it has the pages of old
 	// rewritten gets the pages that were written to and are as before. It is nil for an object, whose writes are not noted.
 	rewritten map[uint64]bool
+	census    *census       // nil unless its working set is to be guessed
 	drafted   *image.Memory // may be nil
 }
 
@@ -94,7 +95,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, nil})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, sp.census, nil})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
@@ -117,6 +118,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 		var heads map[uint64]image.BlockID
 		var err error
 		if sp.pieces, err = sources[i].sift(ctx, w, sp.pieces); err == nil {
+			w.GatherSkeleton(sp.changedPages() > image.LargePages)
 			heads, err = sp.writeHeads(ctx, w, sources[i])
 		}
 		if err == nil {
@@ -131,6 +133,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 			l.Version = patchedVersion
 		}
 	}
+	w.GatherSkeleton(false)
 	for i, path := range p.objects {
 		size, err := p.writeObject(ctx, w, &sources[len(p.spaces)+i], &memories[len(p.spaces)+i])
 		if err != nil {
@@ -143,6 +146,15 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	}
 	encoded, err := cbor.Marshal(l)
 	return image.Content{Layout: encoded, Memories: memories}, err
+}
+
+func (sp *spacePlan) changedPages() (pages uint64) {
+	for _, p := range sp.pieces {
+		if p.id == 0 {
+			pages += p.count()
+		}
+	}
+	return pages
 }
 
 func firstPages(ranges []pageRange, most uint64) []pageRange {
@@ -170,6 +182,7 @@ func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piec
 		if isZero(content) {
 			return nil
 		}
+		src.census.note(page, content)
 		id := written[page]
 		if id == 0 {
 			id, err = src.store(w, page, content)

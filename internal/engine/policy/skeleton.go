@@ -9,8 +9,8 @@ type Layers interface {
 	SkeletonIn(start, end int) (pages, diskPages int)
 }
 
-// skeletonSizes are the ranges whose skeleton is loaded beside the process, largest first. None crosses a layer's end.
-var skeletonSizes = [...]int{16384, 4096, 1024, 256}
+// skeletonSizes are the ranges whose skeleton is loaded beside the process, largest first.
+var skeletonSizes = [...]int{262144, 65536, 16384, 4096, 1024, 256}
 
 // leastSkeletonFaults, outside a range's busiest quarter, are more than chance.
 const leastSkeletonFaults = 4
@@ -27,7 +27,7 @@ func (f *Forecast) isBought(position int) bool {
 
 // buySkeleton returns the largest range around a counted fault whose skeleton costs less than the faults to come, and that cost.
 func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range, cost float64) {
-	for _, size := range skeletonSizes {
+	for i, size := range skeletonSizes {
 		a := area{Around(position, size), true}
 		t := f.ranges[a]
 		if t.spread() < leastSkeletonFaults {
@@ -37,10 +37,22 @@ func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range,
 			pages, diskPages := f.Layers.SkeletonIn(a.Start, a.End)
 			t.cost = float64(pages)*p.install + float64(diskPages)*p.page/largeReadGain
 		}
-		t.bought = toCome*float64(t.spread())*p.fault >= t.cost
+		cost = max(t.cost-t.paid, 1)
+		t.bought = toCome*float64(t.spread())*p.fault >= cost
 		if f.ranges[a] = t; t.bought {
-			return a.Range, t.cost
+			f.credit(position, skeletonSizes[:i], cost)
+			return a.Range, cost
 		}
 	}
 	return Range{}, 0
+}
+
+// credit books what a part has cost on the ranges of those sizes around it, whose rest is so much cheaper.
+func (f *Forecast) credit(position int, sizes []int, cost float64) {
+	for _, size := range sizes {
+		a := area{Around(position, size), true}
+		t := f.ranges[a]
+		t.paid += cost
+		f.ranges[a] = t
+	}
 }

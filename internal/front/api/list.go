@@ -36,12 +36,16 @@ type summary struct {
 	Replicas []peer.ID `cbor:"5,keyasint"`
 	Full     []string  `cbor:"6,keyasint,omitempty"`
 	Outdated bool      `cbor:"7,keyasint,omitempty"`
+
+	HeldBytes int64 `cbor:"54,keyasint,omitempty"`
+	UsedUnix  int64 `cbor:"55,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
 	return summary{
 		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
 		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: len(s.Outdated) > 0,
+		HeldBytes: s.HeldBytes, UsedUnix: s.UsedUnix,
 	}
 }
 
@@ -153,7 +157,7 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 			item.State, item.Replicas, item.Error = app.Unknown, a.names(entry.Replicas), "no replica answers"
 		}
 		if callerOf(r).isReader() {
-			withholdFailure(&item)
+			item = appForReader(item)
 		}
 		if state == "" || item.State == state {
 			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {

@@ -84,6 +84,8 @@ func (l *Life) Step(now time.Time, event Event) []Effect {
 		l.stoodStill(e)
 	case Superseded:
 		l.absence.givenUpUntil = time.Time{}
+	case Relieved:
+		l.relieved(e)
 	case Copied:
 		l.copied(e)
 	case DrainEnded:

@@ -102,6 +102,18 @@ func (k *Keeper) makeStandby(ctx context.Context, id app.ID, state ledger.State,
 	return err
 }
 
+// CopyTo makes that node the standby, unless it is no longer the best. It may precede AfterSeal.
+func (k *Keeper) CopyTo(ctx context.Context, id app.ID, state ledger.State, node peer.ID) error {
+	members, _ := k.Groups.Members(directory.GroupID(id))
+	if order := k.pushOrder(id, state); len(order) == 0 || order[0] != node {
+		return ErrImagesStay
+	} else if err := k.makeStandby(ctx, id, state, node); err != nil {
+		return err
+	}
+	k.noteStandby(id, standbyCopy{node, state.Epoch, members.Index})
+	return nil
+}
+
 // PushToStandby copies the images to the first other replica that takes them.
 func (k *Keeper) PushToStandby(ctx context.Context, id app.ID, state ledger.State) (err error) {
 	members, _ := k.Groups.Members(directory.GroupID(id))
