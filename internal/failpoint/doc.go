@@ -19,6 +19,8 @@ const (
 	Grace Guard = "grace" // commands are ended once their stack has had to leave for long enough
 	Stall Guard = "stall" // a stack keeps its memory while its log stands still
 
+	Compare Guard = "compare" // a save takes a draft's page only if that is unchanged
+
 	Mend   Guard = "mend"   // a durable cache boots without the transaction that a crash has torn
 	Halves Guard = "halves" // a backup fails if a rewind comes between its halves
 	Caller Guard = "caller" // a rewind is called off when its caller leaves

@@ -35,6 +35,14 @@ func TestExtraLoadsReportTheirRemovedGuards(t *testing.T) {
 	}
 }
 
+func TestStopsThatAreCutShortKeepThePromises(t *testing.T) {
+	requirePromises(t, "--nodes 4 --disk-gib 0 --chores-every 0 --calm 6s", "kill-in-draft,kill-draft-taker,restart", check.MemoryKept)
+}
+
+func TestAStaleDraftIsReported(t *testing.T) {
+	requireReported(t, "compare", "--faults restart", check.MemoryKept)
+}
+
 func TestDeadlinesReportTheirRemovedGuards(t *testing.T) {
 	for guard, promise := range map[string]string{"refusal": check.RefusalTime, "takeover": check.Takeover, "answer": check.Outcomes} {
 		t.Run(guard, func(t *testing.T) {

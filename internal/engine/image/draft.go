@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tidewell/internal/failpoint"
 )
 
 // draftSuffix marks a draft with an empty file. That is made first, so it also tells of one that a crash has cut short.
@@ -52,8 +54,8 @@ func (w *Writer) NoteStored(id BlockID, page []byte) {
 
 // Drafted reports whether the draft has stored page as that block. It may be called concurrently.
 func (w *Writer) Drafted(id BlockID, page []byte) bool {
-	_, same := w.draft.hashes.compare(id, page)
-	return same
+	stored, same := w.draft.hashes.compare(id, page)
+	return same || stored && failpoint.Removed(failpoint.Compare)
 }
 
 func (d *Draft) hasStored(id BlockID) bool {
@@ -68,6 +70,7 @@ func (d *Draft) hasStored(id BlockID) bool {
 func (w *Writer) CommitDraft(memories []Memory) (_ Ref, bytes int64, err error) {
 	c, d := Content{Memories: memories}, w.draft
 	encoded := c.encode()
+	failpoint.Hit("draft.stored")
 	ref := Ref{Name: w.draftName, Digest: digest(encoded)}
 	if _, err = decodeContent(encoded, ref); err == nil {
 		err = w.commit(ref, listBlocks(&c), encoded)

@@ -37,6 +37,7 @@ type Part struct {
 	Usage *capture.Usage // nil unless it was booted
 	Dir   string
 	Ref   image.Ref
+	Draft *pager.Draft // for Save to build on; may be nil
 	// MemoryBytes is the limit that saves and restores are told of. Nothing enforces it.
 	MemoryBytes int64
 
@@ -159,7 +160,7 @@ func (p *Part) Survey(ctx context.Context) error {
 // Save writes the frozen program's image, and on success sets Ref.
 func (p *Part) Save(frozen *capture.Frozen) error {
 	p.dropKept()
-	ref, err := frozen.Save(p.t.Context(), capture.SaveOptions{Dir: p.Dir, External: p, MemoryBytes: p.MemoryBytes})
+	ref, err := frozen.Save(p.t.Context(), capture.SaveOptions{Dir: p.Dir, External: p, MemoryBytes: p.MemoryBytes, Draft: p.Draft})
 	if err == nil {
 		p.Ref = ref
 	}

@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-transaction, overload, restart-next, reboot, zone-loss, zone-restart."`
+	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-draft, kill-draft-taker, kill-in-transaction, overload, restart-next, reboot, zone-loss, zone-restart."`
 	IOPS      []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold      time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm      time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -85,6 +85,8 @@ var faults = map[string]func(*strike) error{
 	"zone-loss":      func(s *strike) error { s.second = nil; return s.cutPower(s.sleep, s.zone()...) },
 	"zone-restart":   func(s *strike) error { return s.takeDown(history.Restart, func() error { return nil }, s.zone()...) },
 
+	"kill-in-draft":       (*strike).killInDraft,
+	"kill-draft-taker":    (*strike).killTakerOfDraft,
 	"kill-in-transaction": (*strike).killInTransaction,
 }
 
