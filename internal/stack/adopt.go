@@ -32,6 +32,8 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 		return err
 	}
 	m.Keeper.Prefer(id, to)
+	m.note(id, func(n *notes) { n.moving = true })
+	defer m.note(id, func(n *notes) { n.moving = false })
 	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, Members: members.Index})
 	if err != nil {
 		return err

@@ -29,6 +29,8 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 	if instance == nil || !hasRoomForDrafts(instance, m.ownDiskFree()) {
 		return
 	}
+	s.drafting.Store(true)
+	defer s.drafting.Store(false)
 	s.draftAt.Store(0)
 	context.AfterFunc(ctx, instance.DropDrafts)
 	takers := s.draftTakers(instance)

@@ -134,7 +134,9 @@ func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) 
 }
 
 func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (bool, error) {
-	if s := m.session(id); s != nil {
+	if m.notesOn(id).moving && !m.closing.Load() { // a move keeps to the usual deadline
+		return false, nil
+	} else if s := m.session(id); s != nil {
 		if s.wakesHandedImages() {
 			_, err := m.Confirmed(ctx, id)
 			return err == nil, err

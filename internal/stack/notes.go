@@ -7,6 +7,7 @@ type notes struct {
 	offer    *offer
 	calls    *[]app.Call // replaced, never changed
 	outdated *[]app.Part // see NoteOutdated
+	moving   bool        // see MoveTo
 	expected bool        // its images have been read early in this sleep
 }
 

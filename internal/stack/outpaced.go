@@ -136,7 +136,7 @@ func (s *session) watchDisk() {
 			continue
 		}
 		waited = min(waited+sampleGap, home.Serving.Patience())
-		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() {
+		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() && !s.drafting.Load() { // which slows this disk, and leaves it with the images
 			m.Logger.Info("stack leaves this disk", "stack", s.ID, "signs", now)
 			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)

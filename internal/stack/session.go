@@ -44,6 +44,7 @@ type session struct {
 	answered atomic.Bool                   // a pass is done
 	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
 	yielder  atomic.Pointer[yielder]
+	drafting atomic.Bool
 	draftAt  atomic.Uint64 // the peer.ID that lacks little of the next images, or 0
 	disk     diskWatch
 	kernel   kernelWatch

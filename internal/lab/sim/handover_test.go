@@ -340,3 +340,17 @@ func TestARequestThatASaveHoldsFindsTheImagesOnAReplicaThatJoinedMeanwhile(t *te
 		})
 	}
 }
+
+func TestRequestsAreServedWhileADraftWaitsForASlowStandby(t *testing.T) {
+	for _, slow := range []peer.ID{2, 3} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			l.images.drafts, l.images.slow = true, slow
+			home := l.Node(1).Process()
+			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 5-slow, 1) }()
+			if longest, origins := l.keepAsking(3 * time.Minute); longest > 2*time.Second || origins != "image" {
+				l.Failf("a request waited %v, and they met the wakes %q", longest, origins)
+			}
+		})
+	}
+}

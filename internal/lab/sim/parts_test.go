@@ -31,6 +31,7 @@ type memory struct {
 
 // images is every node's image folder.
 type images struct {
+	drafts      bool // stacks have enough memory for a draft to take time
 	mu          sync.Mutex
 	saved       map[image.Ref]memory
 	held        map[peer.ID]map[image.Ref]bool
@@ -315,9 +316,11 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 	return statuses
 }
 
-// Draft finds anything from nothing to a large heap.
+// Draft finds nothing, or with images.drafts anything up to a large heap.
 func (i *instance) Draft(ctx context.Context, send func(host.Drafted)) (int64, error) {
-	if i.runner.take(100 * time.Millisecond); ctx.Err() != nil {
+	if !i.runner.images.drafts {
+		return 0, nil
+	} else if i.runner.take(100 * time.Millisecond); ctx.Err() != nil {
 		return 0, ctx.Err()
 	}
 	send(host.Drafted{Part: app.Web})

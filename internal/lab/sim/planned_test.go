@@ -47,6 +47,7 @@ func plannedScenario(calm bool) scenario {
 		l.images.onStart = l.checkCacheIsKept
 		l.images.saveTime = sim.Pick(w.Dice("saves"), []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second})
 		l.images.stopTime = sim.Pick(w.Dice("stops"), []time.Duration{0, 10 * time.Second})
+		l.images.drafts = w.Dice("drafts").Chance(0.5)
 		for i := range 2 {
 			l.client(fmt.Sprint("database", i), func(p caller) { defer l.mustEnd("request", 5*time.Second)(); l.useDatabase(p) })
 			l.client(fmt.Sprint("cache", i), func(p caller) { defer l.mustEnd("request", 5*time.Second)(); l.useCache(p) })

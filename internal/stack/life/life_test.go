@@ -61,6 +61,9 @@ func (w *world) step(event Event) {
 			w.begin(e, e.Task)
 		case Clear:
 			w.begin(e, e.Task)
+		case Draft:
+			require.False(w, w.frozen || w.View().Evicting, "visits are held for a draft")
+			w.begin(e, e.Task)
 		case Save:
 			require.True(w, e.Hurried || len(w.inside) == 0, "a sleep that yields freezes a visit")
 			w.frozen, w.cancelled, w.saveOK = true, false, false
@@ -146,12 +149,12 @@ func (w *world) act(t *rapid.T) {
 	case "pass":
 		w.pass(draw(t, 50*time.Millisecond, time.Second, 11*time.Second, time.Minute))
 	case "order":
-		o := Order{Force: draw(t, Yield, Evict, Insist, IfAsleep), By: draw(t, time.Time{}, w.at.Add(20*time.Second)), HandOver: draw(t, false, true)}
+		o := Order{Force: draw(t, Yield, Evict, Insist, IfAsleep, Hold), Draft: draw(t, false, true), By: draw(t, time.Time{}, w.at.Add(20*time.Second)), HandOver: draw(t, false, true)}
 		w.orders[OrderID(w.lastID)] = o
 		w.step(Ordered{ID: OrderID(w.lastID), Order: o})
 	case "other":
 		event := draw[Event](t, Became{Visit: VisitID(some), Kind: Stream}, Recalled{Order: OrderID(some)}, DrainEnded{Order: OrderID(some)}, Rejoined{Members: 1},
-			Lost{Epoch: draw(t, w.claim, 1), Cause: errDisk, GiveUp: draw(t, true, false)}, Finished{Task: w.outTask - 1}, StoodStill{Epoch: w.claim, Cause: errDisk}, NodeStops{})
+			Lost{Epoch: draw(t, w.claim, 1), Cause: errDisk, GiveUp: draw(t, true, false)}, Finished{Task: w.outTask - 1}, StoodStill{Epoch: w.claim, Cause: errDisk}, NodeStops{}, Relieved{Epoch: w.claim})
 		switch event.(type) {
 		case Recalled:
 			delete(w.orders, OrderID(some))
@@ -175,7 +178,7 @@ func TestAnyHistoryKeepsTheRulesAndCanBeEnded(t *testing.T) {
 			w.finish(nil)
 		}
 		w.orders[999] = Order{}
-		w.step(Ordered{ID: 999, Order: Order{Force: Insist, By: w.at.Add(80 * time.Second)}})
+		w.step(Ordered{ID: 999, Order: Order{Force: Insist, Draft: draw(t, false, true), By: w.at.Add(80 * time.Second)}})
 		for range 78 {
 			w.finish(nil)
 			w.endCopies(nil)
