@@ -26,6 +26,7 @@ type Status struct {
 	Replicas      []peer.ID
 	Release       app.Release // zero before the first deploy
 	Origin        ledger.Origin
+	Suspended     app.Suspension
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
 	// HeldBytes is what all volumes hold, and UsedUnix when the stack was last used, or zero.
@@ -93,6 +94,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status.Release, _ = state.Release()
 	status.Origin, status.HeldBytes, status.UsedUnix = state.Origin, state.HeldBytes(), state.Usage.UsedUnix
+	status.Suspended = state.Suspended
 	m.describeVolumes(state.State, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]
