@@ -319,6 +319,7 @@ answers on outbound connections. All of these form one history, so a stale answe
 | `bad-sectors` | A node is killed, and starts with 32 sectors of its logs, volumes and images overwritten. It is drained afterwards. |
 | `drain-kill`, `drain-restart` | One node is drained, and soon afterwards another is killed; or meanwhile another gets SIGTERM |
 | `pause-in-sleep`, `kill-in-sleep` | A node that is saving a stack stands still for 20 s, or dies, while that stack is called |
+| `kill-in-draft`, `kill-draft-taker` | A node that is stopping dies while it sends its stacks' memory ahead; or, in a drain, the node that is sent it |
 | `zone-loss`, `zone-restart` | With `--zones 3`, a zone loses power, or gets SIGTERM |
 | `overload` | An app gets up to eight times what it can answer |
 | `restart-next`, `reboot` | SIGTERM for each node in turn, which ends its `--upgrade-from`; the same for one, after `prepare-reboot` |
@@ -339,6 +340,7 @@ A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB
 | `lease` | `names` |
 | `rank` | `marks-kept` |
 | `upload` | `archive` |
+| `compare`: a save trusts its draft | `memory-kept` |
 | `refusal`: each 503 comes a second later | `refusal-time` |
 | `takeover`: a new home waits 10 s | `takeover` |
 | `answer`: a failed request is told nothing | `outcomes` |

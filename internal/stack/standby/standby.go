@@ -125,11 +125,7 @@ func (c *Copier) Push(ctx context.Context, id app.ID, sealed host.Sealed, to pee
 func (c *Copier) PushDraft(ctx context.Context, id app.ID, d host.Drafted, to peer.ID) error {
 	ctx, stop := c.Peers.WhileAnswering(ctx, to)
 	defer stop()
-	err := c.send(ctx, imageName{ID: id, Part: d.Part, Ref: d.Ref, Beside: d.Woken, IsDraft: true}, to)
-	if err == nil && d.Part == app.DB { // it keeps PostgreSQL's modules for any image
-		_, _ = peer.Call[struct{}](ctx, c.Peers, to, filesCall, sentImages{ID: id})
-	}
-	return err
+	return c.send(ctx, imageName{ID: id, Part: d.Part, Ref: d.Ref, Beside: d.Woken, IsDraft: true}, to)
 }
 
 func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
