@@ -35,7 +35,9 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 	m.note(id, func(n *notes) { n.moving = true })
 	defer m.note(id, func(n *notes) { n.moving = false })
 	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, Members: members.Index})
-	if err != nil {
+	if errors.Is(err, life.ErrGuests) {
+		return fmt.Errorf("%w: %w", ErrSleepCancelled, err)
+	} else if err != nil {
 		return err
 	}
 	defer order.resident.tell(life.Recalled{Order: order.id})

@@ -1,10 +1,10 @@
 package capture_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -21,6 +21,8 @@ import (
 	"tidewell/internal/engine/stub/stubtest"
 	"tidewell/internal/pace"
 )
+
+var draftSeeds = flag.Int("draft-seeds", 3, "how many seeds to try saves on drafts with")
 
 // restless changes its memory in every way that a draft could miss. "run" goes on until the next line, and a number makes that many changes.
 // It keeps to one core and one thread, so that two saves of one freeze find the same.
@@ -144,8 +146,7 @@ func bootRestless(t *testing.T, seed int) *capturetest.Part {
 }
 
 func TestASaveOnADraftHasThePagesOfAFullSave(t *testing.T) {
-	seeds, _ := strconv.Atoi(os.Getenv("DRAFT_SEEDS"))
-	for seed := range max(seeds, 3) {
+	for seed := range *draftSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p, standby, dice := bootRestless(t, seed), t.TempDir(), rand.New(rand.NewPCG(uint64(seed), 0))

@@ -58,3 +58,8 @@ func TestAnOrderThatOnlyHoldsEndsNoVisit(t *testing.T) {
 	s.finish(nil, "")
 	s.after(RequestGrace, "order 2 fails: "+errOutlasted.Error()+", Cancel")
 }
+
+func TestAMoveDoesNotTakeADrainsPlace(t *testing.T) {
+	s := drafting(t, Order{Force: Insist, HandOver: true})
+	s.on(Ordered{ID: 2, Order: Order{Force: Hold, HandOver: true}}, "order 2 fails: "+errHandingOver.Error())
+}

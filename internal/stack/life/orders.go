@@ -75,6 +75,10 @@ func (l *Life) take(e Ordered) {
 		l.emit(Done{Order: e.ID, Err: ErrInUse})
 		return
 	}
+	if e.Force == Hold && l.absence.handOver.order != 0 { // it would end that with its own
+		l.emit(Done{Order: e.ID, Err: errHandingOver})
+		return
+	}
 	if e.HandOver {
 		l.absence.handOver = handOver{order: e.ID, members: e.Members, copying: true}
 	}

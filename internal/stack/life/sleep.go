@@ -16,8 +16,9 @@ type Busy string
 func (b Busy) Error() string { return string(b) }
 
 var (
-	errStillOpen = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
-	errOutlasted = fmt.Errorf("%w: slow requests or tunnels were still open", ErrCancelled)
+	errStillOpen   = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
+	errHandingOver = fmt.Errorf("%w, or the stack is being handed over already", ErrCancelled)
+	errOutlasted   = fmt.Errorf("%w: slow requests or tunnels were still open", ErrCancelled)
 )
 
 // sleep is one attempt, from Queuing or Vacating on.
