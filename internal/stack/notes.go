@@ -9,6 +9,7 @@ type notes struct {
 	outdated *[]app.Part // see NoteOutdated
 	moving   bool        // see MoveTo
 	expected bool        // its images have been read early in this sleep
+	prepared uint64      // the epoch that was saved for a reboot
 }
 
 func (m *Manager) notesOn(id app.ID) notes {

@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/usage"
 )
@@ -97,6 +98,9 @@ func (m *Manager) countsUsage(id app.ID) bool {
 }
 
 func (m *Manager) commitUsage(ctx context.Context, posted postedUsage) error {
+	if m.Pace.DiskIsFull() {
+		return epoch.ErrNoRoomToReport
+	}
 	if s := m.session(posted.ID); s != nil {
 		if err := s.AwaitClaim(ctx); err != nil {
 			return err
@@ -157,9 +161,9 @@ func (m *Manager) SettleBeforeLeaving(ctx context.Context, id app.ID) {
 	_ = m.Outbox.Settle(ctx, id)
 }
 
-// PeekUsage returns this replica's copy, with what the stack has used here since its last report. It asks nobody.
+// PeekUsage returns this node's copy for a stack that it holds, with what that has used here since its last report.
 func (m *Manager) PeekUsage(id app.ID) (_ Usage, isHome bool, _ error) {
-	state, err := m.Peek(id)
+	state, err := m.Ledgers.PeekUsage(m.Groups.MachineDir(directory.GroupID(id)))
 	if err == nil && state.Destroyed {
 		err = ErrDestroyed
 	}
