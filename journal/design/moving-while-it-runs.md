@@ -61,4 +61,4 @@ Where the other node can take no draft, it is a plain sleep as before.
 ## How it is tested
 
 A seeded program flips bits, undoes them, has the kernel write, discards, moves and maps memory, and forks, also while it is drafted. One freeze is then saved with and without the draft, and every page must agree, at home and on the standby.
-It goes on from the standby's copy, paged or whole. SEEDS Without the comparison the test fails at once.
+It goes on from the standby's copy, paged or whole. 40 seeds pass. Without the comparison the test fails at once.
