@@ -143,7 +143,7 @@ func (p *process) closeDraft() {
 // DropStaleDrafts removes the drafts that a crash, or a move that was called off, has left of a stack before then.
 func (h *Host) DropStaleDrafts(id app.ID, before time.Time) (err error) {
 	for _, part := range app.Parts {
-		err = errors.Join(err, image.DropStaleDrafts(h.ImageDir(id, part), before))
+		err = errors.Join(err, image.DropStaleDrafts(h.ImageDir(id, part), image.Options{Pace: h.opts.Pace}, before))
 	}
 	return err
 }

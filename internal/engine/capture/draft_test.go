@@ -158,7 +158,7 @@ func TestASaveOnADraftHasThePagesOfAFullSave(t *testing.T) {
 					ref, _ := draft(t, p)
 					require.Equal(t, "done", p.Ask(strconv.Itoa(dice.IntN(300))))
 					copyImage(t, p.Dir, standby, ref)
-					require.NoError(t, image.Prune(standby, ref))
+					require.NoError(t, image.Prune(standby, image.Options{}, ref))
 					if dice.IntN(5) == 0 { // the move is called off
 						p.Draft.Drop()
 					}
@@ -171,10 +171,10 @@ func TestASaveOnADraftHasThePagesOfAFullSave(t *testing.T) {
 				require.NoError(t, p.Save(frozen))
 				drafted.Close()
 				p.Kill()
-				require.NoError(t, image.Prune(p.Dir, p.Ref))
+				require.NoError(t, image.Prune(p.Dir, image.Options{}, p.Ref))
 				requireSamePages(t, want, pagesOf(t, p.Dir, p.Ref))
 				copyImage(t, p.Dir, standby, p.Ref)
-				require.NoError(t, image.Prune(standby, p.Ref))
+				require.NoError(t, image.Prune(standby, image.Options{}, p.Ref))
 				requireSamePages(t, want, pagesOf(t, standby, p.Ref))
 
 				p.Dir, standby = standby, p.Dir
@@ -208,7 +208,7 @@ for line in sys.stdin: heap[:int(line) << 20] = os.urandom(int(line) << 20); pri
 		require.Less(t, copyImage(t, p.Dir, standby, p.Ref), heapBytes/16)
 		p.Draft.Close()
 		p.Kill()
-		require.NoError(t, image.Prune(p.Dir, p.Ref))
+		require.NoError(t, image.Prune(p.Dir, image.Options{}, p.Ref))
 		p.Wake()
 	}
 }
@@ -231,12 +231,12 @@ func TestADraftCannotRunAndLeavesNothing(t *testing.T) {
 	_, err := p.Restore(stubtest.Start(t, stub.Options{}), opts)
 	require.ErrorIs(t, err, image.ErrUnusable)
 
-	require.NoError(t, image.DropStaleDrafts(p.Dir, time.Now().Add(time.Hour)))
-	require.NoError(t, image.DropStaleDrafts(standby, time.Now().Add(-time.Hour)))
+	require.NoError(t, image.DropStaleDrafts(p.Dir, image.Options{}, time.Now().Add(time.Hour)))
+	require.NoError(t, image.DropStaleDrafts(standby, image.Options{}, time.Now().Add(-time.Hour)))
 	require.True(t, image.Has(p.Dir, ref) && image.Has(standby, ref), "one is in use, and the other is fresh")
 	p.Draft.Drop()
 	require.Equal(t, atHome, filesIn(t, p.Dir))
-	require.NoError(t, image.DropStaleDrafts(standby, time.Now().Add(time.Hour)))
+	require.NoError(t, image.DropStaleDrafts(standby, image.Options{}, time.Now().Add(time.Hour)))
 	require.Equal(t, atStandby, filesIn(t, standby))
 	p.Cycle()
 	require.Equal(t, "done", p.Ask("500"))

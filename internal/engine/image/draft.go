@@ -137,11 +137,13 @@ func (d *Draft) closeLatest() {
 }
 
 // removeAll takes the mark last. What fails is left to Prune.
-func removeAll(dir string, names map[string]bool, _ Options) {
+func removeAll(dir string, names map[string]bool, opts Options) {
 	for _, marks := range []bool{false, true} {
 		for name := range names {
 			if strings.HasSuffix(name, draftSuffix) == marks {
+				free := opts.Pace.FreeLater(filepath.Join(dir, name))
 				_ = os.Remove(filepath.Join(dir, name))
+				free()
 			}
 		}
 	}
@@ -156,7 +158,7 @@ func (w *Writer) adoptDraft(inherited, drafted []run) {
 }
 
 // DropStaleDrafts removes the drafts that were begun in dir before then, with all that no image needs. While the folder is in use it does nothing.
-func DropStaleDrafts(dir string, before time.Time) error {
+func DropStaleDrafts(dir string, opts Options, before time.Time) error {
 	entries, err := os.ReadDir(dir)
 	var stale []string
 	for _, e := range entries {
@@ -167,7 +169,7 @@ func DropStaleDrafts(dir string, before time.Time) error {
 		}
 	}
 	if len(stale) > 0 {
-		err = prune(dir, func(name string) bool { return !slices.Contains(stale, name) })
+		err = prune(dir, opts, func(name string) bool { return !slices.Contains(stale, name) })
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("drop drafts: %w", err)

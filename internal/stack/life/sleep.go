@@ -87,8 +87,9 @@ func (l *Life) mustStop() bool {
 }
 
 func (l *Life) save() {
+	unasked := l.epoch.sleep.unasked || !slices.ContainsFunc(l.orders, func(o *order) bool { return !o.Unasked }) && l.epoch.eviction == nil
 	l.moveTo(Saving)
-	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: l.epoch.sleep.unasked})
+	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: unasked})
 }
 
 func (l *Life) saved(err error) {
