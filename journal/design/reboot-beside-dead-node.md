@@ -36,8 +36,8 @@ Crashes and power follow Dean's figures for a cluster of Google's. No roll goes 
 | After 1 min | 2,323 | 2,194 |
 | After 5 min, unless it is being replaced | 3,605 | **2,033** |
 
-About 1,800 of each figure is time in which two of the three really are away. Six draws are coarse, so the last three of the right column are close. Beyond the figures, only the last row
-spares 400 groups four changes of members at every reboot, and lets an operator stop the next node as soon as one is back. No run lost a write.
+Most of what is left is time in which two of the three really are away. Six draws are coarse, so the last three of the right column were drawn again, 12 times from another seed: 2,370, 2,173 and 1,843. Beyond the figures, only the last row
+spares 400 groups a demotion and a promotion at every reboot, and lets an operator stop the next node as soon as one is back. No run lost a write.
 
 - **Deposits alone** leave the crashes during a zone's outage: 960 hours.
 - **An early demotion** makes deposits worthless, and pays whenever a second node fails while the first is away for a reboot or a short cut.
@@ -65,5 +65,7 @@ It refuses if its own disk is in doubt, or if its log has both steps of a change
 
 ## Tests
 
-`TestADepositServesOnce`, `TestRebootsAndDemotions` and `TestOutliving` passed 300 seeds each. With holders that confirm to anyone, 9 of the first two's 36 default seeds fail.
+`TestADepositServesOnce`, `TestRebootsAndDemotions` and `TestOutliving` passed 300 seeds each. With holders that confirm to anyone, 9 of 36 seeds of the first two failed.
 The simulation has the production rule and log, but its own calls between witnesses, and a fixed set of them.
+
+On five real nodes the four apps now answer within 2 s of the reboot. The checker's `reboot-beside-dead` breaks `takeover` on `53947997`, and no promise on this tree.

@@ -20,6 +20,18 @@ The manual said to restart one node at a time while three metrics are zero. At 3
 Refused requests are not counted as harm, since an app's own overload causes those too. A node that can no longer run its images is, once: that is the first sign of a kernel which would boot the fleet.
 Two rolls with different commands do not see each other, and can both find their node spare.
 
+## Measured
+
+Six nodes in three zones on three cores of a busy machine, with 604 apps, one of them under 10 requests a second. Each restart lost the machine's memory. One run of each:
+
+| Roll | Took | Requests failed | Longest wait | Boots |
+|---|---|---|---|---|
+| Node by node | 20 s | 0 of 203 | 0.43 s | 0 |
+| `--reboot` | 24 s | 0 of 240 | 0.37 s | 0 |
+| `--reboot --zones` | 14 s | 0 of 143 | 0.28 s | 0 |
+
+To ask a node with 370 groups whether it can be spared took 30 to 37 ms.
+
 ## The cluster key
 
 Only the peers' TLS and the API token derive from it, so nothing stored changes. A node holds up to two keys. The dialler names its own among the protocols that it offers, the listener shows one that both have, and the dialler answers with the same. That costs no round trip, and an earlier release ignores the names.

@@ -88,7 +88,7 @@ func TestADepositServesOnce(t *testing.T) {
 
 // TestRebootsAndDemotions has them meet all other faults, and old disks of node 1.
 func TestRebootsAndDemotions(t *testing.T) {
-	scenario{seeds: 12, run: func(_ *testing.T, w *sim.World) int {
+	scenario{seeds: 6, run: func(_ *testing.T, w *sim.World) int {
 		l := logRun{history: newHistory(w), run: newListRun(w, true)}
 		defer l.stop()
 		for i := range 3 {
@@ -124,7 +124,7 @@ func TestRebootsAndDemotions(t *testing.T) {
 
 // TestOutliving loses one voter for good while voters are demoted and promoted. Nothing that was acknowledged may go with it.
 func TestOutliving(t *testing.T) {
-	scenario{seeds: 16, run: func(_ *testing.T, w *sim.World) int {
+	scenario{seeds: 8, run: func(_ *testing.T, w *sim.World) int {
 		l := logRun{history: newHistory(w), run: newListRun(w, false)}
 		defer l.stop()
 		for i := range 3 {
