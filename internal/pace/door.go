@@ -19,13 +19,18 @@ const (
 	// waits for one page at a time, so fewer would leave the disk idle.
 	leastRequests = 2
 	leastStacks   = 3
+	// A wake that was let in takes so many requests with it that come together, whatever the backlog: half a page is no answer.
+	pageLoadRequests = 8
 	// A hold leaves time for a heavy request, beside two others, to end within answerWithin. So
 	// a fast disk holds for about 3 s, which outlasts an app's full collection, and a slow one for leastHold.
 	answerWithin = 4 * time.Second
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
 	leastHold    = time.Second
+	// On that slow disk, a wake that was held for leastWakeHold still ends a heavy request within 5 s.
+	leastWakeHold = 2 * time.Second
 	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
-	stallHold = 3 * time.Second
+	// So do those on a disk that is neither full nor too slow to page from, which wait for their own app: a refusal would free nothing.
+	stallHold = 3*time.Second - recheckEvery
 	// overloadedFor is how long after a refusal the stack's next requests do not join those held.
 	overloadedFor = time.Second
 	recheckEvery  = 10 * time.Millisecond
@@ -33,6 +38,7 @@ const (
 
 // caller is a request or a wake at the door.
 type caller struct {
+	stack   string
 	demand  *demand
 	wake    bool
 	arrived time.Time
@@ -51,6 +57,19 @@ func (s *Scheduler) AdmitWake(ctx context.Context, stack string) error {
 	return s.disk.knock(ctx, stack, &caller{wake: true})
 }
 
+// Woken says that a stack is up. Chores no longer make way for its wake, unless a request follows.
+func (s *Scheduler) Woken(stack string) {
+	if s == nil {
+		return
+	}
+	d := s.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if m := d.demands[stack]; m != nil && len(m.open) == 0 {
+		d.board.Load().endWake(tagOf(stack))
+	}
+}
+
 // AdmitRequest is AdmitWake for one request to a running stack. Call done once it has been answered.
 func (s *Scheduler) AdmitRequest(ctx context.Context, stack string) (done func(), err error) {
 	if s == nil {
@@ -64,6 +83,7 @@ func (s *Scheduler) AdmitRequest(ctx context.Context, stack string) (done func()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		c.demand.leave(c.arrived)
+		d.board.Load().endWake(tagOf(stack))
 		d.openDoor(time.Now())
 	}, nil
 }
@@ -91,12 +111,12 @@ func (d *disk) arrive(stack string, c *caller) (held bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	c.demand, c.arrived = d.demandOf(stack, now), now
+	c.stack, c.demand, c.arrived = stack, d.demandOf(stack, now), now
 	if c.wake {
 		c.demand.requestCost = firstRequestCost
 	}
 	if d.hasRoom(c, now, func() bool { return d.isFull(now) }) {
-		c.enter(now)
+		d.letIn(c, now)
 		return false, nil
 	}
 	if !c.wake && c.demand.held > 0 && now.Sub(c.demand.refusedAt) < overloadedFor {
@@ -131,17 +151,20 @@ func (d *disk) openDoor(now time.Time) {
 	}
 	// Refusing frees a slow disk for those inside. Short processors pass with the burst, so they are waited for.
 	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost*(1-d.speed.pressure), now), leastHold)
-	if now.Sub(d.speed.stalledAt) < stallHold {
+	if full {
+		d.fullAt = now
+	}
+	if now.Sub(d.speed.stalledAt) < stallHold || now.Sub(d.fullAt) > leastHold && d.timeFor(usualWakeCost, now) < SlowDisk {
 		longestHold = max(longestHold, stallHold)
 	}
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
 		switch {
 		case d.hasRoom(c, now, func() bool { return full }):
-			c.enter(now)
+			d.letIn(c, now)
 			c.outcome <- nil
 			full = d.isFull(now)
-		case waited >= longestHold:
+		case waited >= longestHold && (!c.wake || waited >= leastWakeHold):
 			c.demand.refusedAt = now
 			c.outcome <- fmt.Errorf("%w: the disk had no room for %v", ErrBusy, waited.Round(time.Millisecond))
 		default:
@@ -152,11 +175,14 @@ func (d *disk) openDoor(now time.Time) {
 	})
 }
 
-func (c *caller) enter(now time.Time) {
+func (d *disk) letIn(c *caller, now time.Time) {
 	if m := c.demand; !c.wake {
-		m.enter(c.arrived, now)
+		if m.enter(c.arrived, now); m.isWaking(now) {
+			d.board.Load().beginWake(tagOf(c.stack), m.wokeAt)
+		}
 	} else if !m.isWaking(now) {
 		m.wokeAt, m.activeAt = c.arrived, now
+		d.board.Load().beginWake(tagOf(c.stack), now)
 	}
 }
 
@@ -164,6 +190,9 @@ func (c *caller) enter(now time.Time) {
 // An app that works from memory needs no room, nor does a wake that has been given it.
 func (d *disk) hasRoom(c *caller, now time.Time, nodeIsFull func() bool) bool {
 	m, own := c.demand, c.demand.backlog(now)
+	if m.isWaking(now) && len(m.open) < pageLoadRequests && (len(m.open) == 0 || c.arrived.Sub(m.open[0]) < wakeTime) {
+		return true
+	}
 	if !c.wake && m.pending >= leastRequests && own >= requestOverheadBytes && d.timeFor(own, now) > nodeBacklog/2 {
 		return false
 	}
