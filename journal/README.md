@@ -72,6 +72,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [lasting-device-numbers](design/lasting-device-numbers.md) | A release's first stack needs no overlay, a sleeping app's overlays stay mounted, and a restarted node takes their numbers back. |
 | Saving and waking processes | [links](design/links.md) | Loopback connections are saved beside the images, and made again in pairs. Stands: yes. |
 | Saving and waking processes | [mappings](design/mappings.md) | V8's thousands of mappings come back as one. Stands: yes. |
+| Saving and waking processes | [moving-while-it-runs](design/moving-while-it-runs.md) | A stack that must leave stores and sends its pages while it serves, and the save checks each by its hash. Stands: yes. |
 | Saving and waking processes | [noticing](design/noticing.md) | The monotonic clock skips a sleep; `/data` keeps its device number. Stands: all but the clock. |
 | Saving and waking processes | [outbound](design/outbound.md) | Outbound connections are steered to the node, so that they pass the gate. Stands: yes. |
 | Saving and waking processes | [own-overlays](design/own-overlays.md) | Each awake stack sees read-only files through its own overlays, so that its locks meet no other stack's. |
