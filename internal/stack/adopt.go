@@ -1,18 +1,59 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/standby"
 )
 
 const adoptCall = "stack.adopt"
+
+// MoveTo puts the stack to sleep, and makes another replica its home. If that can run it, requests
+// are held for the last step and go on there. Otherwise one cancels the move.
+func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
+	s := m.session(id)
+	if s == nil || s.AwaitClaim(ctx) != nil || s.Running() == nil || !slices.Contains(s.draftTakers(s.Running()), to) {
+		if err := m.Sleep(ctx, id); err != nil {
+			return err
+		}
+		return m.PassTo(ctx, id, to)
+	}
+	members, err := m.Groups.Members(directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	m.Keeper.Prefer(id, to)
+	m.note(id, func(n *notes) { n.moving = true })
+	defer m.note(id, func(n *notes) { n.moving = false })
+	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, Members: members.Index})
+	if errors.Is(err, life.ErrGuests) {
+		return fmt.Errorf("%w: %w", ErrSleepCancelled, err)
+	} else if err != nil {
+		return err
+	}
+	defer order.resident.tell(life.Recalled{Order: order.id})
+	state, err := m.Peek(id)
+	if err == nil && !state.Open {
+		err = m.askToAdopt(ctx, id, state.State, to)
+	} else if err == nil {
+		err = ErrSleepCancelled
+	}
+	if errors.Is(err, ErrSleepCancelled) { // by the requests that were held, which should have gone there too
+		if state, unknown := m.Confirmed(ctx, id); unknown == nil && state.Owner == to {
+			err = nil
+		}
+	}
+	return cmp.Or(err, s.LostKeys())
+}
 
 // PassTo makes another replica the home of a stack that has gone to sleep.
 func (m *Manager) PassTo(ctx context.Context, id app.ID, to peer.ID) error {
@@ -35,7 +76,11 @@ func (m *Manager) PassTo(ctx context.Context, id app.ID, to peer.ID) error {
 			return Unavailable(err)
 		}
 	}
-	_, err = peer.Call[struct{}](ctx, m.Peers, to, adoptCall, relay{Ask: Ask{ID: id, Cause: string(ToMove)}, Epoch: state.Epoch, Revision: state.Revision})
+	return m.askToAdopt(ctx, id, state.State, to)
+}
+
+func (m *Manager) askToAdopt(ctx context.Context, id app.ID, state ledger.State, to peer.ID) error {
+	_, err := peer.Call[struct{}](ctx, m.Peers, to, adoptCall, relay{Ask: Ask{ID: id, Cause: string(ToMove)}, Epoch: state.Epoch, Revision: state.Revision})
 	return err
 }
 

@@ -70,8 +70,9 @@ type Keeper struct {
 
 // notes are what a Keeper has in mind about one stack. To lose them costs only time.
 type notes struct {
-	standby standbyCopy
-	upkeep  *upkeep
+	standby   standbyCopy
+	preferred peer.ID // see Prefer
+	upkeep    *upkeep
 }
 
 // NewKeeper returns a Keeper that works until ctx ends, and serves its peer call.
@@ -123,7 +124,7 @@ func (k *Keeper) AfterSeal(id app.ID, state ledger.State) {
 		k.Logger.Warn("old images could not be removed", "stack", id, "error", err)
 	}
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
-		k.note(id, func(n *notes) { n.upkeep = k.startUpkeep(id, state) })
+		k.note(id, func(n *notes) { n.upkeep = k.startUpkeep(id, state, n.standby.epoch != state.Epoch) })
 	}
 }
 
@@ -146,7 +147,7 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 	k.IfAtRest(id, func() {
 		k.note(id, func(n *notes) {
 			if now.Revision == state.Revision && n.upkeep == nil {
-				n.upkeep = k.startUpkeep(id, state.State)
+				n.upkeep = k.startUpkeep(id, state.State, true)
 			}
 		})
 	})
@@ -171,11 +172,14 @@ func (k *Keeper) AnswersFor(id app.ID, state ledger.State) bool {
 }
 
 // startUpkeep needs mu.
-func (k *Keeper) startUpkeep(id app.ID, state ledger.State) *upkeep {
+func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upkeep {
 	ctx, cancel := context.WithCancel(k.ctx)
 	job := &upkeep{cancel, make(chan struct{}), make(chan struct{})}
 	k.background.Go(func() {
-		err := k.PushToStandby(context.WithValue(ctx, spareKey{}, !k.HasLeft(id)), id, state)
+		var err error
+		if needsCopy {
+			err = k.PushToStandby(context.WithValue(ctx, spareKey{}, !k.HasLeft(id)), id, state)
+		}
 		if close(job.copied); !k.HasLeft(id) {
 			err = errors.Join(err, k.Copies.Compact(ctx, id, state.Sealed))
 		}
