@@ -64,6 +64,13 @@ func (l *Life) rest() {
 	l.orders = nil
 }
 
+// relieved sends the visits on that would be turned away after the tear-down in any case. A large heap takes long to free.
+func (l *Life) relieved(e Relieved) {
+	if l.isCurrent(e.Epoch) && l.phase == Ending && l.epoch.sealed && l.restingPhase().HasLeft() {
+		l.epoch.refusal, l.unsettled = ErrAway, true
+	}
+}
+
 func (l *Life) copied(e Copied) {
 	if l.absence.handOver.order != e.Order {
 		e.Err = cmp.Or(e.Err, ErrTakenBack)

@@ -15,7 +15,11 @@ type Busy string
 
 func (b Busy) Error() string { return string(b) }
 
-var errStillOpen = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
+var (
+	errStillOpen   = fmt.Errorf("%w: requests or tunnels were still open after %v", ErrCancelled, RequestGrace)
+	errHandingOver = fmt.Errorf("%w, or the stack is being handed over already", ErrCancelled)
+	errOutlasted   = fmt.Errorf("%w: slow requests or tunnels were still open", ErrCancelled)
+)
 
 // sleep is one attempt, from Queuing or Vacating on.
 type sleep struct {
@@ -78,11 +82,14 @@ func (l *Life) gotTurn(err error) {
 	l.save()
 }
 
+func (l *Life) mustStop() bool {
+	return slices.ContainsFunc(l.orders, func(o *order) bool { return o.Stop })
+}
+
 func (l *Life) save() {
-	stop := slices.ContainsFunc(l.orders, func(o *order) bool { return o.Stop })
 	unasked := l.epoch.sleep.unasked || !slices.ContainsFunc(l.orders, func(o *order) bool { return !o.Unasked }) && l.epoch.eviction == nil
 	l.moveTo(Saving)
-	l.emit(Save{Task: l.nextTask(), Stop: stop, Hurried: l.epoch.eviction != nil, Unasked: unasked})
+	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: unasked})
 }
 
 func (l *Life) saved(err error) {
