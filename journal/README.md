@@ -235,7 +235,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | partly fixed |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
-| [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | open |
+| [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
