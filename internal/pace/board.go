@@ -80,16 +80,6 @@ func (b *board) wakeBegan(stack tag, now time.Time) time.Time {
 	return b.epoch
 }
 
-// wakesBesides counts the other stacks' wakes since then that have yet to answer.
-func (b *board) wakesBesides(stack tag, since, now time.Time) (count int) {
-	for i := range b.wakes {
-		if note := b.wakes[i].Load(); tag(note) != stack && b.timeOf(note, now).After(since) {
-			count++
-		}
-	}
-	return count
-}
-
 // wakeBesides returns when the latest wake began of any other stack that has yet to answer.
 func (b *board) wakeBesides(stack tag, now time.Time) time.Time {
 	began := b.epoch

@@ -59,7 +59,7 @@ func (d *disk) wakingBesides(stack string) (count int) {
 			count++
 		}
 	}
-	return max(count, d.board.Load().wakesBesides(tagOf(stack), now.Add(-longestWake), now)) // which sees all nodes of the disk, but not a large crowd
+	return count
 }
 
 // timed returns the open requests that are no streams.
