@@ -13,7 +13,7 @@ It also leaves out awake neighbours, HTTPS, five minutes of idling, and renewals
 | A real renewal: libc grows by a few bytes in the node's own overlay of `/usr` | The product decides how it renews, so a better way shows here. A wake has the tag only if its app has a new boot | `restart` and `sleep`, which take another path. A preloaded library, which a static Go app does not map |
 | A wildcard certificate, whose key follows from the token | The manual advises one for many apps, and machines need exchange nothing | An ACME issuer for all machines. It adds round trips that `far` counts, and this scenario does not |
 | A sleeper that is not cold is woken, and is a miss | Every scheduled wake counts, and one hitch must not end a run of 30 machines | Ending the run; leaving the wake out |
-| A sleeper that woke on its standby is moved back | Each node keeps its five | |
+| A sleeper that woke on its standby is moved back | Each node keeps its five. One whose replica the cluster has moved away stays where it is, and its new machine checks that it is cold | Counting that as a miss, as the first run on separate machines did: the product had done nothing wrong |
 | The verdict needs the planned count, the default flags and separate machines | A lost file, or one given twice, would otherwise pass | |
 | The extra round pauses a node | It needs no tool outside the client | A partition. A paused node's kernel still accepts connections, so this is not quite one |
 

@@ -255,7 +255,7 @@ func (f *shareRun) playRound(ctx context.Context, round int) error {
 	return f.countHandedOn(ctx, f.sleepers, report.FleetShare)
 }
 
-// awaitSleepers returns once the sleepers of all machines are asleep at their first homes, or says why one of this machine's is not.
+// awaitSleepers returns once the sleepers of all machines are asleep, at their first homes if they can be, or says why one of this machine's is not.
 func (f *shareRun) awaitSleepers(ctx context.Context) (unready map[app.ID]error, _ error) {
 	failures, unready := make([]error, len(f.sleepers)), map[app.ID]error{}
 	_ = forAll(indexes(len(f.sleepers)), len(f.sleepers), func(i int) error {
@@ -281,12 +281,23 @@ func (f *shareRun) awaitSleeper(ctx context.Context, s *stack, home string) erro
 		return err
 	}
 	if s.home != home {
-		if err := insist(ctx, func() error { return f.api.Move(ctx, s.name, home) }); err != nil {
+		if err := insist(ctx, func() error { return f.bringBack(ctx, s, home) }); err != nil {
 			return fmt.Errorf("move %s back to %s: %w", s.name, home, err)
 		}
-		s.home = home
 	}
 	return f.settle(ctx, s)
+}
+
+// bringBack leaves a sleeper where it is if the cluster has moved its replica off its first home, to even out the disks.
+func (f *shareRun) bringBack(ctx context.Context, s *stack, home string) error {
+	status, err := f.api.Status(ctx, s.name)
+	if err != nil || !slices.Contains(status.Replicas, home) {
+		return err
+	}
+	if err = f.api.Move(ctx, s.name, home); err == nil {
+		s.home = home
+	}
+	return err
 }
 
 // evictHeld checks every sleeper that has a replica here, whichever machine wakes it.
@@ -302,6 +313,9 @@ func (f *shareRun) evictHeld(ctx context.Context, unready map[app.ID]error) {
 			unready[id] = failures[i]
 		} else if failures[i] != nil {
 			f.report.AddNote(fmt.Sprintf("the replica on %s was not cold: %v", f.Host, failures[i]))
+			if status, err := f.api.Status(ctx, id.Name()); err != nil || status.Owner == f.Host { // its own client cannot know
+				f.report.Terms.Unfit = append(f.report.Terms.Unfit, "a sleeper was not cold")
+			}
 		}
 	}
 }
