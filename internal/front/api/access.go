@@ -14,6 +14,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/user/client"
@@ -44,6 +45,7 @@ type caller struct {
 	limited bool
 	token   string
 	grant   token.Grant
+	needs   token.Action
 	// owner is whose apps the call may act on. Only the cluster's own token may leave that open, with nil.
 	owner *app.AccountID
 }
@@ -88,7 +90,7 @@ func (a *API) authorized(needs token.Action, handler Handler) Handler {
 			defer done()
 			go func() {
 				for wait.For(ctx, recheckGap) {
-					if _, err := a.grantOf(ctx, c.token); err != nil {
+					if err := a.recheck(ctx, c); err != nil {
 						end(explain(err))
 					}
 				}
@@ -111,6 +113,11 @@ func whyEnded(ctx context.Context, err error) error {
 	return err
 }
 
+func isToken(given, own string) bool {
+	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(own)) // equal lengths hide the token's
+	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
+}
+
 func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	if !needs.IsKnown() {
 		return caller{}, failure(http.StatusForbidden, "%s declares no action, so no token allows it", r.Pattern)
@@ -122,8 +129,7 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 		owner = new(app.AccountID(named))
 	}
 	given, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(a.Token)) // equal lengths hide the token's
-	if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
+	if isToken(given, a.Token) || a.NextToken != "" && isToken(given, a.NextToken) {
 		return caller{owner: owner}, nil
 	}
 	switch grant, err := a.grantOf(r.Context(), given); {
@@ -133,7 +139,7 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 		if named := r.PathValue("account"); named != "" && named != grant.Account.Name() || owner != nil && *owner != grant.Account {
 			return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; it is not of that account", grant.Name)
 		}
-		return caller{limited: true, token: given, grant: grant, owner: &grant.Account}, nil
+		return caller{limited: true, token: given, grant: grant, needs: needs, owner: &grant.Account}, a.checkInGoodStanding(r.Context(), grant, needs)
 	case needs == token.Operate:
 		return caller{}, failure(http.StatusForbidden, "the token %s does not allow this; only the cluster's own token does", grant.Name)
 	default:
@@ -160,6 +166,13 @@ func (a *API) grantOf(ctx context.Context, given string) (token.Grant, error) {
 	return grant, err
 }
 
+func (a *API) recheck(ctx context.Context, c caller) error {
+	if _, err := a.grantOf(ctx, c.token); err != nil {
+		return err
+	}
+	return a.checkInGoodStanding(ctx, c.grant, c.needs)
+}
+
 // takeBody reads a call's body before anything is done. The token may have been revoked while that was held back.
 func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
 	control := http.NewResponseController(w)
@@ -173,7 +186,7 @@ func (a *API) takeBody(w http.ResponseWriter, r *http.Request) error {
 	_ = control.SetReadDeadline(time.Time{})
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	if c := callerOf(r); c.limited {
-		_, err = a.grantOf(r.Context(), c.token)
+		err = a.recheck(r.Context(), c)
 	}
 	return err
 }
@@ -196,7 +209,7 @@ func (c caller) mayUse(entry directory.App) error {
 	case !c.limited && c.owner == nil:
 	case !c.limited:
 		return checkOwner(entry.ID, *c.owner)
-	case entry.ID.Account() != c.grant.Account:
+	case entry.ID.Account() != c.grant.Account && !failpoint.Removed(failpoint.Owner):
 		return failure(http.StatusForbidden, "the token %s does not allow this; the app %s has another owner", c.grant.Name, name)
 	case c.grant.Account == "" && c.grant.Tenures[name] != entry.Tenure:
 		return failure(http.StatusForbidden, "the token %s does not allow this; it was made for another app called %s, so a new token is needed", c.grant.Name, name)

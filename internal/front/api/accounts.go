@@ -20,6 +20,7 @@ func (a *API) accounts() account.Store { return account.Store{Directory: a.Clust
 func describeAccount(found account.Account) client.Account {
 	return client.Account{
 		Name: found.ID.Name(), ID: found.ID, Created: found.Created.UTC(), Apps: len(found.Apps), Ceilings: found.Ceilings, DomainProof: account.Proof(found.ID),
+		Suspended: found.Suspended,
 	}
 }
 
@@ -144,22 +145,4 @@ func (a *API) mendAccounts(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("list the apps in their accounts again: %w", err)
 	}
 	return nil
-}
-
-const withheld = "the reason may hold the app's output, which the role read does not show"
-
-// withhold takes out of a status all text that an app or its settings can shape.
-func withhold(status *client.Status) {
-	withholdFailure(&status.App)
-	status.WokenBy, status.AwakeBecause, status.Calls = "", "", nil
-	for part, detail := range status.Details {
-		detail.Note = ""
-		status.Details[part] = detail
-	}
-}
-
-func withholdFailure(described *client.App) {
-	if described.Failure != "" {
-		described.Failure = withheld
-	}
 }

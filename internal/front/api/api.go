@@ -50,9 +50,9 @@ type Options struct {
 	OpenArchive func(location string) (*bucket.Bucket, error)
 	// DNS has the records by which accounts show that they control a domain.
 	DNS account.Resolver
-	// Token may do everything.
-	Token  string
-	Logger *slog.Logger
+	// Token may do everything. So may NextToken, if set, while the cluster's key changes.
+	Token, NextToken string
+	Logger           *slog.Logger
 }
 
 // API is one node's API.
@@ -65,7 +65,9 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches
+	suspensions                      turns    // by stack, so that the last to record has read its account last
 	lastRoster                       atomic.Pointer[keptRoster]
+	ranking                          sync.Mutex // see serveTop
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 	routes            map[string]token.Action
@@ -94,6 +96,7 @@ func Routes() map[string]token.Action {
 
 func (a *API) addRoutes() {
 	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
+	a.Handle("POST /v1/checkup", token.Operate, a.checkup)
 	a.Handle(drainPattern, token.Operate, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
 	a.Handle("POST /v1/nodes/{node}/prepare-reboot", token.Operate, a.prepareReboot)
@@ -113,10 +116,13 @@ func (a *API) addRoutes() {
 	a.Handle("POST /v1/accounts", token.Operate, a.createAccount)
 	a.Handle("GET /v1/accounts/{account}", token.Browse, a.showAccount)
 	a.Handle("PATCH /v1/accounts/{account}", token.Operate, a.changeAccount)
+	a.Handle("PUT /v1/accounts/{account}/suspension", token.Operate, a.suspendAccount)
+	a.Handle("DELETE /v1/accounts/{account}/suspension", token.Operate, a.suspendAccount)
 	a.Handle("GET /v1/accounts/{account}/apps", token.Browse, a.listApps)
 	a.Handle("GET /v1/accounts/{account}/tokens", token.Administer, a.listAccountTokens)
 	a.Handle("POST /v1/accounts/{account}/tokens", token.Administer, a.createAccountToken)
 	a.Handle("DELETE /v1/accounts/{account}/tokens/{token}", token.Administer, a.revokeAccountToken)
+	a.Handle("GET /v1/top", token.Operate, a.top)
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
 	a.Handle("GET /v1/apps", token.Browse, a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
@@ -128,8 +134,11 @@ func (a *API) addRoutes() {
 	a.Handle("DELETE /v1/apps/{name}/domains/{host}", token.Change, a.removeDomain)
 
 	a.handleAtHome("GET /v1/apps/{name}", token.View, nil, a.status)
+	a.handleAtHome("GET /v1/apps/{name}/usage", token.View, needsLevelSeven, a.usage)
 	a.handleAtHome("DELETE /v1/apps/{name}", token.Destroy, a.noteIfDeleted, a.destroy)
 	a.handleAtHome("POST /v1/apps/{name}/sleep", token.Change, nil, a.sleep)
+	a.handleAtHome("PUT /v1/apps/{name}/suspension", token.Operate, needsLevelSeven, a.suspend)
+	a.handleAtHome("DELETE /v1/apps/{name}/suspension", token.Operate, needsLevelSeven, a.suspend)
 	a.handleAtHome("POST /v1/apps/{name}/move", token.Change, nil, a.move)
 	a.handleAtHome("GET /v1/apps/{name}/releases", token.Inspect, nil, a.releases)
 	a.handleAtHome("POST /v1/apps/{name}/releases", token.Change, a.createForDeploy, a.deploy)
@@ -150,10 +159,13 @@ func (a *API) addRoutes() {
 func (a *API) servePeers() {
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
 	a.handleForwarded("GET /requests/{id}", a.serveRequests)
+	peer.Handle(a.peers, checkupCall, a.serveCheckup)
+	peer.Handle(a.peers, vitalsCall, a.serveVitals)
 	peer.Handle(a.peers, fateCall, a.serveFate)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, topCall, a.serveTop)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed

@@ -24,7 +24,7 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	defer warnOfGaps(found.Lacks)
 	apps, outdated := found.Items, 0
-	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS"}, func(a client.App) []string {
+	err = printList(v.Format, apps, []string{"NAME", "STATE", "RELEASE", "OWNER", "REPLICAS", "SIZE", "LAST-USE"}, func(a client.App) []string {
 		notes := warnings(a)
 		if failure := cmp.Or(a.Error, a.Failure); failure != "" {
 			notes = slices.Insert(notes, 0, failure)
@@ -35,7 +35,8 @@ func (v *lsVerb) Run(ctx context.Context, api *client.Client) error {
 		if a.Outdated {
 			outdated, notes = outdated+1, append(notes, "outdated")
 		}
-		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","), strings.Join(notes, "; ")}
+		return []string{a.Name, string(a.State), "v" + strconv.Itoa(a.Version), a.Owner, strings.Join(a.Replicas, ","),
+			strings.ReplaceAll(showBytes(a.DiskBytes), " ", ""), showAge(a.LastUsed), strings.Join(notes, "; ")}
 	})
 	if outdated > 0 {
 		fmt.Fprintf(os.Stderr, "%d of %d wait to be renewed after an update of their node\n", outdated, len(apps))
@@ -50,6 +51,9 @@ func warnOfGaps(lacks string) {
 }
 
 func warnings(a client.App) (all []string) {
+	if suspended := a.Suspension.String(); suspended != "" {
+		all = append(all, suspended)
+	}
 	if a.HomeSilent {
 		all = append(all, "its home does not answer, so this may be old")
 	}

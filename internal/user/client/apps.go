@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
@@ -22,7 +23,8 @@ type App struct {
 	Name  string    `json:"name"`
 	State app.State `json:"state"`
 	// Account is empty for an app of the operator's.
-	Account string `json:"account,omitempty"`
+	Account    string     `json:"account,omitempty"`
+	Suspension Suspension `json:"suspension,omitzero"`
 	// Failure says why State is "failing".
 	Failure string `json:"failure,omitempty"`
 	// Owner is the node that runs the app, or that last did.
@@ -31,6 +33,9 @@ type App struct {
 	HomeSilent bool     `json:"home_silent,omitempty"`
 	Replicas   []string `json:"replicas"`
 	Version    int      `json:"version"`
+	// DiskBytes is what its volumes hold. LastUsed is its last request, tunnel, command, scheduled call or deploy.
+	DiskBytes int64     `json:"disk_bytes"`
+	LastUsed  time.Time `json:"last_used,omitzero"`
 	// Full has a sentence for each volume that has no room.
 	Full []string `json:"full,omitempty"`
 	// Forks lists the copies that have writes which the app lacks.

@@ -39,6 +39,9 @@ const (
 	CutVerbs     = "cut-verbs"
 	MarksKept    = "marks-kept"
 	Archive      = "archive"
+	Usage        = "usage"
+	Accounts     = "accounts"
+	Suspensions  = "suspensions"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -87,6 +90,9 @@ var promises = []struct {
 	{CutVerbs, false, checkCutVerbs},
 	{MarksKept, false, checkMarksKept},
 	{Archive, false, checkArchive},
+	{Accounts, false, checkAccounts},
+	{Suspensions, false, checkSuspensions},
+	{Usage, false, checkUsage},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},
 	{Undisturbed, true, checkUndisturbed},
