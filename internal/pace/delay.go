@@ -54,7 +54,7 @@ func (s *Scheduler) WakeDelay() time.Duration {
 			work += usualWakeCPU
 		}
 	}
-	return delay + d.timeFor(backlogWeight*backlog, now) + d.processors.delay(work)
+	return delay + d.timeFor(backlogWeight*backlog, now) + d.processors.delay(work) + time.Duration(s.steal.delay.Load())
 }
 
 // DiskDelay returns how long the disk would take over a wake if it had no other. It compares one node's disk with another's.
