@@ -7,3 +7,5 @@ Six machines are the fewest with two in each zone, so that a request can enter a
 
 **The second question.** Every wake over 700 ms in the first run had seconds of steal, on machines with two busy cores of eight. Is that the price of waking a halted virtual core, which a node could avoid, or a share of the host that it cannot get?
 Only those machines have such steal. Six of them run a small program for four minutes.
+
+**The third question.** Does it help to give a wake to the standby while the home has steal? That needs homes and standbys on different hosts. Nine machines, three in each zone, play twelve short rounds, with the rule on in every other 7 s.
