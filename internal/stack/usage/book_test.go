@@ -124,6 +124,7 @@ func TestOutboxesCountOnceWhateverIsLost(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Hour)
+		synctest.Wait()
 		assert.EqualValues(t, 3000, book.Total(Window{}, time.Now()).Requests)
 		for _, o := range outboxes {
 			assert.Empty(t, o.waiting)
