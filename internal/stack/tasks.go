@@ -110,9 +110,15 @@ func (s *session) save(ctx context.Context, save life.Save) error {
 func (s *session) tearDown(sealed bool) error {
 	m, cause := s.manager, context.Cause(s.Context())
 	m.Pace.EndWake(string(s.ID))
+	var state ledger.State
+	endCopy := func() {}
+	if sealed {
+		state = s.State() // now, since the standby may claim it meanwhile
+		endCopy = s.copyBesideTearDown(state)
+	}
 	s.TearDown(func() {
-		if sealed {
-			m.Keeper.AfterSeal(s.ID, s.State())
+		if endCopy(); sealed {
+			m.Keeper.AfterSeal(s.ID, state)
 			m.note(s.ID, func(n *notes) { n.expected = false })
 			return
 		}

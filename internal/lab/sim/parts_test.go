@@ -31,6 +31,7 @@ type memory struct {
 
 // images is every node's image folder.
 type images struct {
+	drafts      bool // stacks have enough memory for a draft to take time
 	mu          sync.Mutex
 	saved       map[image.Ref]memory
 	held        map[peer.ID]map[image.Ref]bool
@@ -102,6 +103,11 @@ func (*runner) SizeOfAll([]string) int64                                  { retu
 
 func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.BlockID, []peer.ID) ([]byte, error) {
 	return nil, errors.ErrUnsupported
+}
+
+// PushDraft is a copy of nothing that could run.
+func (r *runner) PushDraft(ctx context.Context, id app.ID, _ host.Drafted, to peer.ID) error {
+	return r.Push(ctx, id, host.Sealed{}, to)
 }
 
 func (r *runner) Push(ctx context.Context, _ app.ID, sealed host.Sealed, to peer.ID) error {
@@ -309,6 +315,19 @@ func (i *instance) Parts() map[app.Part]host.PartStatus {
 	}
 	return statuses
 }
+
+// Draft finds nothing, or with images.drafts anything up to a large heap.
+func (i *instance) Draft(ctx context.Context, send func(host.Drafted)) (int64, error) {
+	if !i.runner.images.drafts {
+		return 0, nil
+	} else if i.runner.take(100 * time.Millisecond); ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	send(host.Drafted{Part: app.Web})
+	return 1 << i.runner.dice.IntN(31), nil
+}
+
+func (*instance) DropDrafts() {}
 
 // Save keeps the images of parts that never ran. A renewal keeps only the cache's value.
 func (i *instance) Save(ctx context.Context) (host.Sealed, error) {

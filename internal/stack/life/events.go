@@ -96,6 +96,11 @@ type (
 	// Superseded says that this replica has stored a later epoch than the one that was given up.
 	Superseded struct{ event }
 
+	// Relieved says that another replica has the images of an epoch that is yet to be torn down.
+	Relieved struct {
+		event
+		Epoch Task
+	}
 	// Copied reports the end of a Copy.
 	Copied struct {
 		event
