@@ -22,7 +22,7 @@ function facts(status) {
   const all = [
     ["URL", status.url], ["Failing because", status.failure], ["Warning", warnings.filter(Boolean).join("; ")], ["Behind", status.behind?.join(", ")],
     ["Short of disk", status.short?.join(", ")],
-    ["Woken by", status.woken_by_request || status.woken_by], ["Awake because", status.awake_because],
+    ["Woken by", [status.woken_by, status.woken_by_request].filter(Boolean).join(" ")], ["Awake because", status.awake_because],
   ];
   for (const [part, { state, note }] of Object.entries(status.details)) all.push([part, note ? `${state}${state === "stopped" ? "" : "; earlier"}: ${note}` : state]);
   for (const { name, state, restarts } of status.workers ?? []) {
