@@ -9,3 +9,5 @@ Six machines are the fewest with two in each zone, so that a request can enter a
 Only those machines have such steal. Six of them run a small program for four minutes.
 
 **The third question.** Does it help to give a wake to the standby while the home has steal? That needs homes and standbys on different hosts. Nine machines, three in each zone, play twelve short rounds, with the rule on in every other 7 s.
+
+**The fourth question.** Does that hold with the true timers of five minutes, the rule always on, and the new pacing of saves and copies? Fifteen machines play four rounds, which is 300 wakes.
