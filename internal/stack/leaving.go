@@ -23,7 +23,7 @@ var ErrInUse = life.ErrInUse
 // the stack to sleep if it is awake here, and copies the images that are here to the given node.
 // The stack then stays away until ctx ends, and for two minutes more. If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: membersIndex})
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Draft: true, Members: membersIndex})
 }
 
 // HandOverIfAsleep is HandOver for a move that can wait. It ends nothing, and fails with ErrInUse.
@@ -39,9 +39,18 @@ func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, m
 }
 
 func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.Order) error {
+	order, err := m.keepAway(ctx, id, to, how)
+	if err == nil {
+		context.AfterFunc(ctx, func() { order.resident.tell(life.DrainEnded{Order: order.id}) })
+	}
+	return err
+}
+
+// keepAway returns once the stack sleeps and the node has its images. The order, which it closes, then keeps the stack from starting here.
+func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.Order) (placedOrder, error) {
 	how.HandOver = true
-	relax := func() {}
-	if how.Force == life.Insist && m.Active(id) {
+	relax, wasAwake := func() {}, m.Active(id)
+	if how.Force != life.IfAsleep && wasAwake {
 		relax = m.Pace.Hurry(string(id))
 	}
 	r := m.lock(id)
@@ -50,17 +59,16 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.
 	defer order.close()
 	if err := order.await(ctx); err != nil {
 		relax()
-		return err
+		return order, err
 	}
 	err := m.Keeper.AwaitUpkeep(ctx, id)
-	if relax(); err == nil {
+	state, _ := m.Peek(id)
+	justCopied := wasAwake && m.Keeper.StandbyOf(id, state.State) == to // and held requests may be waking it
+	if relax(); err == nil && !justCopied {
 		err = m.passImagesOn(ctx, id, to)
 	}
 	r.tell(life.Copied{Order: order.id, Err: err})
-	if err = order.await(ctx); err == nil {
-		context.AfterFunc(ctx, func() { r.tell(life.DrainEnded{Order: order.id}) })
-	}
-	return err
+	return order, order.await(ctx)
 }
 
 func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error {
@@ -126,7 +134,9 @@ func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) 
 }
 
 func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (bool, error) {
-	if s := m.session(id); s != nil {
+	if m.notesOn(id).moving && !m.closing.Load() { // a move keeps to the usual deadline
+		return false, nil
+	} else if s := m.session(id); s != nil {
 		if s.wakesHandedImages() {
 			_, err := m.Confirmed(ctx, id)
 			return err == nil, err
