@@ -93,6 +93,25 @@ The bound on flushing has only a model, in `TestBulkWritesDoNotRunAheadOfWhatThe
 
 Giving saves only their tenth while syncs are late (`1a5337b0`) was dropped. On that disk a node's 10 GB of saves and copies would take 20 minutes, and they come every five.
 
+## On two cores, and in a failover
+
+These ran on a machine with a load of 50 and a disk in memory, so they show only large effects.
+
+    tidelab bench small --quick --idle 0s --follow 2s --window 6s --wakes 30
+
+| Seed | Wakes over 500 ms, of 30; the slowest: before | `14ed0eca` | `02dc149c` |
+|---|---|---|---|
+| 9302 | 6; 893 | 3; 855 | 2; 550 |
+| 9303 | 8; 1,270 | | 4; 1,394 |
+| 9304 | 2; 531 | 0; 444 | 1; 644 |
+| 9305 | 5; 1,079 | 4; 1,310 | |
+| 9306 | 8; 1,175 | | 4; 793 |
+
+No request was refused. The empty cells, and a sixth seed, ended on a full disk that two runs shared. Late wakes about halved, but **the slowest are as slow, and miss 500 ms.** In an earlier run they waited for processors: in the rebuild, in whole loads and in the app itself.
+`02dc149c` also counts the other nodes' wakes against a whole load, and on four cores or fewer puts a save off for any wake. It could not be told from the build before it, and was reverted.
+
+Two short `failover`s on four cores woke 26 of the dead node's sleepers, with heaps of 8 to 256 MB. None was missed, the slowest took 655 ms, and two took over 500. Those two spent 116 and 230 ms in finding a new home, and 67 and 83 in its claim.
+
 ## Streaming from the standby's disk: not built
 
 In a fleet the standby's disk is idle, and could carry a stack's stream while the home's serves its faults. But the disk is not what limits a stream.
@@ -109,4 +128,4 @@ The chain that it would replace takes about 430 ms. A stream spares the faults o
 Measured, streaming 2 GB at once from the home's own disk made such a wake slower, 700 ms against 430, for three times the processor time. The link would also hold the claim and the commit behind the stream, and each wake would load a second node.
 So it could pay only for the smallest heaps on the quickest links, which the home's own disk streams as soon.
 
-**Tests.** `chores_test.go`, `files_test.go` and `board_test.go` in `internal/pace`, `TestAnImageThatDoesNotFitLeavesRoomForTheLogs` and `TestAFirstCopyGoesToTheReplicaWithClearlyMoreRoom`.
+**Tests.** `TestACopyReachesTheDiskAsItComes`; `chores_test.go`, `files_test.go` and `board_test.go` in `internal/pace`, `TestAnImageThatDoesNotFitLeavesRoomForTheLogs` and `TestAFirstCopyGoesToTheReplicaWithClearlyMoreRoom`.
