@@ -52,6 +52,9 @@ The stop of a node under a booted 1 GB heap, with 10 requests a second. Three no
 - **The survey** of a booted part took up to 0.28 s beside the comparison. It was also worthless there, since reading the pages for a draft marks them all as used. It now comes first, in a pause of its own of under 0.2 s.
 - **A second copy.** A stopping node offered its images once more, in case the first copy had failed. The standby was by then waking them and declined, so the whole spent GB went to the third replica. That made the stop 3.5 s longer, and is now left out.
 - **A wrong guess.** The standby takes 12 to 40 ms to keep the system's files. Having it keep PostgreSQL's modules during the draft did not clearly shorten that, and was taken out again.
+- **A wake that waited for itself.** Once the background stood still for wakes, the first stop took 0.7 to 1.1 s. The standby's first wake of a database writes its copy of the modules, and that write made way for the wake. Copies that something waits for are no longer paced.
+
+With nine busy loops on the same three cores, the first round took 20 s and the longest wait was 3.1 s, with each step slower alike. One run beside a full test suite had a wait of 13 s, which was not traced.
 
 ## A move
 

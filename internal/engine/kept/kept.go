@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -155,8 +156,9 @@ func (s *Store) keepFrom(digest Digest, source io.ReadCloser, neededBytes int64)
 		return e.written
 	}
 	e := &entry{wanted: time.Now(), pending: true}
+	var unawaited atomic.Bool
 	e.written = sync.OnceValue(func() error {
-		err := errors.Join(s.write(digest, source, neededBytes), source.Close())
+		err := errors.Join(s.write(digest, source, neededBytes, unawaited.Load()), source.Close())
 		if err != nil {
 			s.logger.Debug("file was not kept", "error", err)
 			s.drop(digest.String(), e)
@@ -167,7 +169,12 @@ func (s *Store) keepFrom(digest Digest, source io.ReadCloser, neededBytes int64)
 		return err
 	})
 	s.copies[digest.String()] = e
-	s.writing.Go(func() { s.inTurn(e.written) })
+	s.writing.Go(func() {
+		s.inTurn(func() error {
+			unawaited.Store(true)
+			return e.written()
+		})
+	})
 	return e.written
 }
 
@@ -182,7 +189,7 @@ func (s *Store) inTurn(write func() error) {
 
 // Put stores a copy that comes from elsewhere.
 func (s *Store) Put(digest Digest, source io.Reader) error {
-	if err := s.write(digest, source, reserveBytes+maxCopyBytes); err != nil {
+	if err := s.write(digest, source, reserveBytes+maxCopyBytes, false); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -191,8 +198,8 @@ func (s *Store) Put(digest Digest, source io.Reader) error {
 	return nil
 }
 
-// write fails unless the disk has neededBytes free.
-func (s *Store) write(digest Digest, source io.Reader, neededBytes int64) error {
+// write fails unless the disk has neededBytes free. A paced write makes way for wakes, so none may wait for it.
+func (s *Store) write(digest Digest, source io.Reader, neededBytes int64, paced bool) error {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(s.dir, &disk); err != nil {
 		return err
@@ -205,7 +212,11 @@ func (s *Store) write(digest Digest, source io.Reader, neededBytes int64) error 
 	}
 	defer os.Remove(file.Name())
 	_, err = io.Copy(file, io.LimitReader(source, maxCopyBytes))
-	if err = errors.Join(err, file.Chmod(0o555), s.pace.SyncNew(file)); err == nil {
+	sync := (*os.File).Sync
+	if paced {
+		sync = s.pace.SyncNew
+	}
+	if err = errors.Join(err, file.Chmod(0o555), sync(file)); err == nil {
 		err = check(file, digest)
 	}
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // it may never be read
