@@ -147,3 +147,11 @@ func (h *Host) DropStaleDrafts(id app.ID, before time.Time) (err error) {
 	}
 	return err
 }
+
+// CompactDrafted gives back the room of the drafts that a stack's images were built on before then.
+func (h *Host) CompactDrafted(ctx context.Context, id app.ID, before time.Time) (err error) {
+	for _, part := range app.Parts {
+		err = errors.Join(err, image.CompactLoose(ctx, h.ImageDir(id, part), image.Options{Pace: h.opts.Pace, Stack: string(id)}, before))
+	}
+	return err
+}

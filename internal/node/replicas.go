@@ -309,6 +309,18 @@ func (n *node) keepSweeping() {
 			n.logger.Warn("unused files were not removed", "error", err)
 		}
 		n.checkBundles()
+		n.compactDrafted()
+	}
+}
+
+// compactDrafted tidies the images that stacks have left behind when they moved. It can take long.
+func (n *node) compactDrafted() {
+	for _, id := range n.stacks.Held() {
+		if n.stacks.Active(id) {
+			continue
+		} else if err := n.host.CompactDrafted(n.ctx, id, time.Now().Add(-failpoint.AtMost("DRAFT", draftLife))); err != nil && n.ctx.Err() == nil {
+			n.logger.Warn("images were not compacted", "stack", id, "error", err)
+		}
 	}
 }
 

@@ -163,3 +163,38 @@ require("http").createServer((req, res) => res.end(heap.every(word => word == ro
 	require.GreaterOrEqual(t, after, before)
 	require.Equal(t, c.Nodes[1], c.Owner("churn"))
 }
+
+func TestAFormerHomeGivesBackTheRoomOfItsDrafts(t *testing.T) {
+	t.Parallel()
+	const heapBytes = 64 << 20
+	c := startSweeping(t, 3)
+	home, to := c.Nodes[0], c.Nodes[1]
+	c.Deploy("churn", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `
+const crypto = require("crypto"), heap = crypto.randomBytes(64 << 20)
+require("http").createServer((req, res) => {
+  for (let mb = 0; req.url == "/change" && mb < 64; mb++) crypto.randomFillSync(heap, mb << 20, 15 << 16)
+  res.end(JSON.stringify(crypto.createHash("sha1").update(heap).digest("hex")))
+}).listen(process.env.PORT)`}), "--node", home.Name)
+	c.GetPatiently(home, "churn", "/")
+	sent := c.Arm(home, "draft.sent", "wait")
+	moved := inBackground(c.Command("move", "churn", to.Name).Run)
+	sent.Await()
+	var before, after string
+	c.Get(home, "churn", "/change").JSON(t, &before)
+	sent.Release()
+	require.NoError(t, moved())
+
+	c.Eventually("the former home has the heap only once", func() bool {
+		layers, _ := filepath.Glob(filepath.Join(home.Dir, "images", "churn*", string(app.Web), "*.layer"))
+		var bytes int64
+		for _, layer := range layers {
+			if info, err := os.Stat(layer); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return heapBytes <= bytes && bytes < heapBytes*3/2
+	})
+	c.Tidewell("move", "churn", home.Name)
+	c.GetPatiently(home, "churn", "/").JSON(t, &after)
+	require.Equal(t, before, after)
+}

@@ -159,15 +159,7 @@ func (w *Writer) adoptDraft(inherited, drafted []run) {
 
 // DropStaleDrafts removes the drafts that were begun in dir before then, with all that no image needs. While the folder is in use it does nothing.
 func DropStaleDrafts(dir string, opts Options, before time.Time) error {
-	entries, err := os.ReadDir(dir)
-	var stale []string
-	for _, e := range entries {
-		if name, isMark := strings.CutSuffix(e.Name(), draftSuffix); isMark {
-			if info, err := e.Info(); err == nil && info.ModTime().Before(before) {
-				stale = append(stale, name)
-			}
-		}
-	}
+	stale, err := markedBefore(dir, draftSuffix, before)
 	if len(stale) > 0 {
 		err = prune(dir, opts, func(name string) bool { return !slices.Contains(stale, name) })
 	}
@@ -175,4 +167,17 @@ func DropStaleDrafts(dir string, opts Options, before time.Time) error {
 		return fmt.Errorf("drop drafts: %w", err)
 	}
 	return nil
+}
+
+// markedBefore lists the images that were given a mark with that suffix before then.
+func markedBefore(dir, suffix string, before time.Time) (names []string, _ error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if name, isMark := strings.CutSuffix(e.Name(), suffix); isMark {
+			if info, err := e.Info(); err == nil && info.ModTime().Before(before) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names, err
 }

@@ -62,12 +62,13 @@ func (l Listing) Discard(ref Ref) error {
 	if err := f.addFilesOf(ref.Name, added); err != nil {
 		return fmt.Errorf("discard image: %w", err)
 	}
-	delete(added, ref.Name+draftSuffix)
 	for _, e := range l.entries {
 		delete(added, e.Name())
 	}
 	for name := range added {
-		err = errors.Join(err, os.Remove(f.path(name)))
+		if failure := os.Remove(f.path(name)); !errors.Is(failure, fs.ErrNotExist) { // as most marks do not
+			err = errors.Join(err, failure)
+		}
 	}
 	return err
 }
@@ -82,9 +83,9 @@ func (f *folder) addFilesOf(name string, files map[string]bool) error {
 	return nil
 }
 
-// filesOf lists the files that the image of that name has, or would have as a draft.
+// filesOf lists the files that the image of that name has, with the marks that it may have.
 func (p *placement) filesOf(name string) map[string]bool {
-	files := map[string]bool{name + manifestSuffix: true, name + draftSuffix: true}
+	files := map[string]bool{name + manifestSuffix: true, name + draftSuffix: true, name + looseSuffix: true}
 	for _, h := range p.hotFilesOf(name) {
 		files[h.fileName()] = true
 	}

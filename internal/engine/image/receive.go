@@ -169,10 +169,19 @@ func openNewest(dir string, opts Options) *Image {
 			newest, newestTime = name, info.ModTime()
 		}
 	}
-	m, err := readManifest(filepath.Join(dir, newest+manifestSuffix))
+	ref, err := refOf(dir, newest)
 	if err != nil {
 		return nil
 	}
-	img, _ := Open(dir, Ref{Name: newest, Digest: digest(m.content)}, opts)
+	img, _ := Open(dir, ref, opts)
 	return img
+}
+
+// refOf trusts the manifest of that name, so its Ref is not one to wake from.
+func refOf(dir, name string) (Ref, error) {
+	m, err := readManifest(filepath.Join(dir, name+manifestSuffix))
+	if err != nil {
+		return Ref{}, err
+	}
+	return Ref{Name: name, Digest: digest(m.content)}, nil
 }

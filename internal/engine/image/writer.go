@@ -127,6 +127,11 @@ func (w *Writer) Commit(c Content) (Ref, error) {
 	if _, err := decodeContent(encoded, ref); err != nil {
 		return Ref{}, fmt.Errorf("write image: %w", err)
 	}
+	if !w.draft.IsEmpty() {
+		if _, err := w.out.create(ref.Name + looseSuffix); err != nil {
+			return Ref{}, fmt.Errorf("write image: %w", err)
+		}
+	}
 	if err := w.commit(ref, listBlocks(&c), encoded); err != nil {
 		return Ref{}, fmt.Errorf("write image: %w", err)
 	}
