@@ -166,13 +166,13 @@ require("http").createServer((req, res) => res.end(heap.every(word => word == ro
 
 func TestAFormerHomeGivesBackTheRoomOfItsDrafts(t *testing.T) {
 	t.Parallel()
-	const heapBytes = 64 << 20
+	const heapBytes = 96 << 20 // so that the last round is too large to be copied beside the tear-down
 	c := startSweeping(t, 3)
 	home, to := c.Nodes[0], c.Nodes[1]
 	c.Deploy("churn", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `
-const crypto = require("crypto"), heap = crypto.randomBytes(64 << 20)
+const crypto = require("crypto"), heap = crypto.randomBytes(96 << 20)
 require("http").createServer((req, res) => {
-  for (let mb = 0; req.url == "/change" && mb < 64; mb++) crypto.randomFillSync(heap, mb << 20, 15 << 16)
+  for (let mb = 0; req.url == "/change" && mb < 96; mb++) crypto.randomFillSync(heap, mb << 20, 15 << 16)
   res.end(JSON.stringify(crypto.createHash("sha1").update(heap).digest("hex")))
 }).listen(process.env.PORT)`}), "--node", home.Name)
 	c.GetPatiently(home, "churn", "/")

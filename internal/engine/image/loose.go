@@ -11,7 +11,7 @@ import (
 )
 
 // looseSuffix marks an image that was built on a draft, with an empty file. It holds the dead
-// pages of every round, and its node is leaving, so no Compact follows the save.
+// pages of every round, and its node is leaving, so that often no Compact follows the save.
 const looseSuffix = ".loose"
 
 // CompactLoose compacts the images in dir that were built on a draft before then. While the folder is in use it does nothing.
