@@ -170,19 +170,17 @@ func TestAFormerHomeGivesBackTheRoomOfItsDrafts(t *testing.T) {
 	c := startSweeping(t, 3)
 	home, to := c.Nodes[0], c.Nodes[1]
 	c.Deploy("churn", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `
-const crypto = require("crypto"), heap = crypto.randomBytes(96 << 20)
+const crypto = require("crypto"), heap = crypto.randomFillSync(new Uint32Array(24 << 20))
+const change = mask => { for (let page = 0; page < 24 << 10; page++) if (page % 16) heap[page << 10] ^= mask }
+let mask = 0
+setInterval(() => { const next = crypto.randomInt(1 << 30); change(mask ^ next); mask = next }, 5)
 require("http").createServer((req, res) => {
-  for (let mb = 0; req.url == "/change" && mb < 96; mb++) crypto.randomFillSync(heap, mb << 20, 15 << 16)
+  change(mask); mask = 0
   res.end(JSON.stringify(crypto.createHash("sha1").update(heap).digest("hex")))
 }).listen(process.env.PORT)`}), "--node", home.Name)
-	c.GetPatiently(home, "churn", "/")
-	sent := c.Arm(home, "draft.sent", "wait")
-	moved := inBackground(c.Command("move", "churn", to.Name).Run)
-	sent.Await()
 	var before, after string
-	c.Get(home, "churn", "/change").JSON(t, &before)
-	sent.Release()
-	require.NoError(t, moved())
+	c.GetPatiently(home, "churn", "/").JSON(t, &before)
+	c.Tidewell("move", "churn", to.Name)
 
 	c.Eventually("the former home has the heap only once", func() bool {
 		layers, _ := filepath.Glob(filepath.Join(home.Dir, "images", "churn*", string(app.Web), "*.layer"))
