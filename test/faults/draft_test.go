@@ -180,7 +180,10 @@ require("http").createServer((req, res) => {
 }).listen(process.env.PORT)`}), "--node", home.Name)
 	var before, after string
 	c.GetPatiently(home, "churn", "/").JSON(t, &before)
-	c.Tidewell("move", "churn", to.Name)
+	home.Signal(syscall.SIGTERM)
+	<-home.Exited()
+	c.GetPatiently(to, "churn", "/") // it stays awake there, so no copy comes back
+	c.Restart(home)
 
 	c.Eventually("the former home has the heap only once", func() bool {
 		layers, _ := filepath.Glob(filepath.Join(home.Dir, "images", "churn*", string(app.Web), "*.layer"))
