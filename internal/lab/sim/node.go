@@ -49,6 +49,8 @@ type Node struct {
 	marks   *marks.Table
 	receipt *deposit.Receipt // on the disk
 	dir     string
+	// Neighbours, if set, are the only witnesses that a start knows of, as by an older list of nodes.
+	Neighbours []*Node
 
 	process     atomic.Pointer[Process]
 	startup     atomic.Pointer[startup]

@@ -56,7 +56,11 @@ func (n *Node) enter() bool {
 	c := n.cluster
 	n.startup.CompareAndSwap(nil, &startup{run: n.dice.Uint64() | 1, heard: map[peer.ID]bool{}})
 	s, receipt := n.startup.Load(), n.receipt
-	for _, witness := range c.Nodes {
+	witnesses, needed := c.Nodes, c.heardAtStart()
+	if n.Neighbours != nil {
+		witnesses, needed = n.Neighbours, (len(n.Neighbours)+1)/2
+	}
+	for _, witness := range witnesses {
 		var number uint64
 		if n.callWitness(witness, func(safe *deposit.Safe) { number = safe.Spend(n.ID, s.run) }) {
 			s.heard[witness.ID] = receipt != nil && number == receipt.Number
@@ -68,7 +72,7 @@ func (n *Node) enter() bool {
 	}
 	if n.startup.Load() != s {
 		return false
-	} else if !spent || len(s.heard) < c.heardAtStart() {
+	} else if !spent || len(s.heard) < needed {
 		if !s.retries {
 			s.retries = true
 			c.schedule(nil, time.Second, func() {

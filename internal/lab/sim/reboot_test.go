@@ -86,6 +86,35 @@ func TestADepositServesOnce(t *testing.T) {
 	}}.check(t)
 }
 
+// TestTheDiskOfAStopProvesNothing has node 1 run on an older disk, heard by node 2 alone, and then reboot onto the disk that it stopped with.
+func TestTheDiskOfAStopProvesNothing(t *testing.T) {
+	scenario{seeds: 24, run: func(_ *testing.T, w *sim.World) int {
+		f := &forkRun{run: newListRun(w, true), dice: w.Dice("fork")}
+		defer f.stop()
+		f.append(1)
+		f.Sleep(5 * time.Second)
+		older := f.Node(1).SnapshotDisk()
+		f.Node(1).Stop(false)
+		stopped := f.Node(1).SnapshotDisk()
+		if older(); f.dice.Chance(0.5) {
+			sim.LosePower(f.Node(1))
+		}
+		f.Node(1).Neighbours = f.Nodes[1:2]
+		f.Node(1).Start()
+		f.append(1)
+		f.CutOff(3)
+		f.goOnWithout(3, 2, 4)
+		sim.LosePower(f.Node(1))
+		stopped()
+		f.Node(1).Neighbours = nil
+		f.CutOff(2)
+		f.Node(1).Start()
+		f.goOnWithout(2, 3, 5)
+		f.meetAndAudit()
+		return len(f.acknowledged)
+	}}.check(t)
+}
+
 // TestRebootsAndDemotions has them meet all other faults, and old disks of node 1.
 func TestRebootsAndDemotions(t *testing.T) {
 	scenario{seeds: 6, run: func(_ *testing.T, w *sim.World) int {
