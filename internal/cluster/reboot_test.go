@@ -1,7 +1,7 @@
 package cluster_test
 
 import (
-	"os"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,11 +15,6 @@ import (
 	"tidewell/internal/store/group"
 )
 
-func (n *node) stopInOrder() {
-	require.NoError(n.t, n.Stop())
-	n.Cluster = nil
-}
-
 func (n *node) awaitLearner(id group.ID, learner peer.ID) {
 	n.t.Helper()
 	eventually(n.t, func(c *assert.CollectT) {
@@ -28,28 +23,28 @@ func (n *node) awaitLearner(id group.ID, learner peer.ID) {
 	})
 }
 
-func TestMarksThatWereDepositedOutlastOneRebootOnly(t *testing.T) {
-	nodes := newNodes(t, 5)
-	pinReplicas(nodes)
-	start(nodes...)
-	a := deployOn("shop", nodes[:3]...)
-	nodes[0].write(a.ID, "before")
-	requireOnly(nodes, a)
-	dead, n := nodes[2].id(), nodes[0]
-	nodes[2].stop()
-	n.stopInOrder()
-	n.switchOff()
-	require.NoError(t, os.Link(n.cfg.Dir+"/groups/.receipt", n.cfg.Dir+"/old"))
-	start(n)
-	nodes[1].write(a.ID, "beside the dead")
+func TestAnOrderlyStopDemotesAVoterThatIsDown(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			nodes := newNodes(t, size)
+			pinReplicas(nodes)
+			start(nodes...)
+			a := deployOn("shop", nodes[:3]...)
+			nodes[0].write(a.ID, "before")
+			requireOnly(nodes, a)
+			dead, n := nodes[2].id(), nodes[0]
+			nodes[2].stop()
+			eventually(t, func(c *assert.CollectT) { require.True(c, n.Members.Lost(dead, 0)) })
+			n.Repair.DemoteBeforeStop(t.Context())
+			n.switchOff()
+			start(n)
+			nodes[1].write(a.ID, "beside the dead")
 
-	n.switchOff()
-	require.NoError(t, os.Rename(n.cfg.Dir+"/old", n.cfg.Dir+"/groups/.receipt"))
-	start(n)
-	eventually(t, func(c *assert.CollectT) {
-		awaited, _, _ := n.Groups.Awaited(t.Context(), directory.GroupID(a.ID))
-		require.Equal(c, []peer.ID{dead}, awaited)
-	})
+			start(nodes[2])
+			requireOnly(nodes, a)
+			nodes[2].requireHas(a.ID, "beside the dead")
+		})
+	}
 }
 
 func TestADemotedVoterIsNotWaitedForAndVotesAgainOnItsReturn(t *testing.T) {

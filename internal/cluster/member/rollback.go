@@ -40,7 +40,6 @@ type witnessRequest struct {
 // It answers before this node has passed its own check, or nodes that restart
 // together would wait for each other for ever.
 func (l *List) serveWitness(ctx context.Context, from peer.ID, req witnessRequest) (uint64, error) {
-	l.safe.Spend(from, req.Run)
 	if l.Removed(from) {
 		return removedCounter, nil
 	}
@@ -81,9 +80,6 @@ func (l *List) checkDisk(ctx context.Context) error {
 	if err := l.consultUntilHeard(ctx, false); err != nil {
 		return err
 	}
-	if err := l.redeem(ctx); err != nil {
-		return err
-	}
 	l.identity.doubted.Store(false)
 	if err := l.identity.raiseCounter(); isRefusal(err) && l.isReplaceable() {
 		return fmt.Errorf("%w: %w", errUnwritable, err)
@@ -106,8 +102,12 @@ func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 			return err
 		}
 		if retry.shouldReport() {
+			neighbours := map[string]string{}
+			for _, id := range l.witnesses() {
+				neighbours[id.String()] = l.Name(id)
+			}
 			l.cfg.Logger.Warn("waiting for neighbours to vouch for this disk; start more of the cluster's nodes, or give the IDs of those that are lost for good to --remove",
-				"answered", answered, "needed", needed, "disk_is_a_copy", l.identity.doubted.Load(), "neighbours", l.namesByID(l.witnesses()))
+				"answered", answered, "needed", needed, "disk_is_a_copy", l.identity.doubted.Load(), "neighbours", neighbours)
 		}
 		l.refreshTable(ctx)
 		if !retry.wait(ctx) {
@@ -116,22 +116,11 @@ func (l *List) consultUntilHeard(ctx context.Context, register bool) error {
 	}
 }
 
-func (l *List) namesByID(ids []peer.ID) map[string]string {
-	names := map[string]string{}
-	for _, id := range ids {
-		names[id.String()] = l.Name(id)
-	}
-	return names
-}
-
-// heardAtStart returns how many witnesses a start needs, if so many of them were up.
-func heardAtStart(up, witnesses int) int { return min(max(1, (up+1)/2), witnesses) }
-
 // consult asks all witnesses once. With this node, those needed are a majority of the ones
 // that were up. A disk that is known to be a copy needs them all: any one may know better.
 func (l *List) consult(ctx context.Context, register bool) (answered, needed int, _ error) {
 	n, witnesses := l.neighbourhood(), l.witnesses()
-	if needed = heardAtStart(len(n.near), len(witnesses)); l.identity.doubted.Load() {
+	if needed = min(max(1, (len(n.near)+1)/2), len(witnesses)); l.identity.doubted.Load() {
 		needed = len(witnesses)
 	}
 	req := witnessRequest{Counter: l.identity.get().Counter, Register: register, Addr: l.cfg.Advertise, Level: format.Current}

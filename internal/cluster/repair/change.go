@@ -32,8 +32,8 @@ type changeRequest struct {
 	Change change    `cbor:"3,keyasint"`
 }
 
-func (r *Repairer) run(id group.ID, j job) (err error) {
-	ctx, cancel := context.WithTimeout(r.ctx, jobTimeout)
+func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
 	if j.askMovers {
 		return r.confirmNoMover(ctx, id, j.members)

@@ -4,7 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
@@ -17,19 +21,54 @@ import (
 // down and is not replaced is made a learner. The other two were both needed for each commit already, and once the
 // log says so, each can vouch for the other. See journal/design/reboot-beside-dead-node.md.
 
-// planDemoting returns a job with no reason unless one voter of three has been down for long.
-func (s *survey) planDemoting(members group.Members, v voters) job {
-	up := v.up()
-	if v.count() != placement.Copies || len(up) != placement.Copies-1 || len(members.Learners) > 0 ||
-		slices.ContainsFunc(up, func(n member.Node) bool { return n.Level < format.Seven }) { // an earlier release would drop the learner
+const (
+	stopDemotions        = 32 // at once
+	stopDemotionPatience = 20 * time.Second
+)
+
+// planDemoting returns a job with no reason unless one voter of three has been down for so long, and the others are up.
+func (r *Repairer) planDemoting(members group.Members, after time.Duration) job {
+	silent := slices.DeleteFunc(slices.Clone(members.Voters), func(id peer.ID) bool {
+		n, known := r.Members.Get(id)
+		return known && n.Health == member.Up && n.Level >= format.Seven // an earlier release would drop the learner
+	})
+	if len(members.Voters) != placement.Copies || len(silent) != 1 || len(members.Learners)+len(members.Leaving) > 0 {
 		return job{}
 	}
-	for _, id := range members.Voters {
-		if n, known := s.Members.Get(id); known && n.Health == member.Down && s.Members.Lost(id, s.DemoteAfter) {
-			return job{why: "demote a silent voter", change: change{Old: id, KeepsPlace: true}}
+	if n, known := r.Members.Get(silent[0]); !known || n.Health != member.Down || !r.Members.Lost(n.ID, after) {
+		return job{}
+	}
+	return job{why: "demote a silent voter", members: members, change: change{Old: silent[0], KeepsPlace: true}}
+}
+
+// DemoteBeforeStop demotes the voters that are listed as down, for however short a time, since this stop may be for a reboot.
+func (r *Repairer) DemoteBeforeStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stopDemotionPatience)
+	defer cancel()
+	for _, shards := range []bool{true, false} { // a pair's vouching needs the directory
+		var jobs errgroup.Group
+		jobs.SetLimit(stopDemotions)
+		for _, id := range r.Groups.List() {
+			if _, isShard := directory.ShardOf(id); isShard == shards {
+				jobs.Go(func() error { return r.demoteNow(ctx, id) })
+			}
+		}
+		if err := jobs.Wait(); err != nil {
+			r.Logger.Warn("after a reboot, some replicas here may wait for a node that is down", "error", err)
 		}
 	}
-	return job{}
+}
+
+func (r *Repairer) demoteNow(ctx context.Context, id group.ID) error {
+	members, _ := r.Groups.Members(id) // one that cannot be read has no voters
+	j := r.planDemoting(members, 0)
+	if j.why == "" || !slices.Contains(members.Voters, r.self) {
+		return nil
+	}
+	partner := slices.IndexFunc(members.Voters, func(id peer.ID) bool { return id != r.self && id != j.Old })
+	ctx, stop := r.Members.Peers.WhileAnswering(ctx, members.Voters[partner])
+	defer stop()
+	return r.run(ctx, id, j)
 }
 
 // withDemoted counts the learner of a pair as the third voter while it is down, so that it is replaced no sooner and no later than one.

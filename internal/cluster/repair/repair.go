@@ -259,7 +259,7 @@ func (r *Repairer) launch(id group.ID, j job) {
 	}
 	r.loops.Go(func() {
 		began := time.Now()
-		err := r.run(id, j)
+		err := r.run(r.ctx, id, j)
 		if j.relief > 0 && err == nil {
 			r.awaitNewLoads(id, j.Fresh)
 		}

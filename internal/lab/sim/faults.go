@@ -109,7 +109,5 @@ func (c *Cluster) Heal() {
 	c.Notef("all heals")
 	c.shape(false, func(_, _ peer.ID) bool { return false })
 	c.healDisks()
-	if c.startAll(); c.Deposits { // the first have waited for the rest
-		c.startAll()
-	}
+	c.startAll()
 }

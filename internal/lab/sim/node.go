@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/cluster/deposit"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/core"
@@ -34,8 +33,6 @@ type Config struct {
 	// RealDir, if set, is where the nodes' folders are mirrored, for machines that use real files.
 	RealDir string
 	Open    func(p *Process, id group.ID, dir string) (group.Machine, error)
-	// Deposits has each start wait for half of the other nodes, and lets Stop leave its marks with them.
-	Deposits bool
 	// Boot, if set, starts the rest of a process. What it returns stops that.
 	Boot func(p *Process) (stop func())
 }
@@ -47,13 +44,9 @@ type Node struct {
 	dice    Dice
 	disk    *disk.Memory
 	marks   *marks.Table
-	receipt *deposit.Receipt // on the disk
 	dir     string
-	// Neighbours, if set, are the only witnesses that a start knows of, as by an older list of nodes.
-	Neighbours []*Node
 
 	process     atomic.Pointer[Process]
-	startup     atomic.Pointer[startup]
 	diskFault   atomic.Pointer[diskFault]
 	destroyed   atomic.Bool
 	starting    atomic.Bool
@@ -84,9 +77,8 @@ func NewCluster(w *World, cfg Config) *Cluster {
 			ID: id, cluster: c, dice: w.Dice("node", id), disk: disk.NewMemory(), marks: marks.New(), dir: fmt.Sprintf("%s/%d", cfg.RealDir, id),
 		})
 	}
-	c.startAll()
-	if cfg.Deposits { // the first have waited for the rest
-		c.startAll()
+	for _, n := range c.Nodes {
+		n.Start()
 	}
 	return c
 }
@@ -108,7 +100,7 @@ func (n *Node) Start() {
 		n.cluster.Sleep(time.Millisecond)
 	}
 	defer n.starting.Store(false)
-	if n.Process() != nil || n.destroyed.Load() || n.cluster.Deposits && !n.enter() {
+	if n.Process() != nil || n.destroyed.Load() {
 		return
 	}
 	c := n.cluster
@@ -140,7 +132,6 @@ func (n *Node) Start() {
 func Kill(nodes ...*Node) {
 	var dead []*Process
 	for _, n := range nodes {
-		n.startup.Store(nil)
 		if p := n.process.Swap(nil); p != nil {
 			n.cluster.Notef("node %d is killed", n.ID)
 			dead = append(dead, p)

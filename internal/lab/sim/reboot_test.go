@@ -13,8 +13,8 @@ import (
 	"tidewell/internal/store/group/grouptest"
 )
 
-func newListRun(w *sim.World, deposits bool) *run {
-	return newRun(w, "list", sim.Config{Size: 5, Deposits: deposits, Open: func(p *sim.Process, _ group.ID, dir string) (group.Machine, error) {
+func newListRun(w *sim.World) *run {
+	return newRun(w, "list", sim.Config{Size: 5, Open: func(p *sim.Process, _ group.ID, dir string) (group.Machine, error) {
 		return grouptest.OpenList(p.FS, dir)
 	}})
 }
@@ -49,64 +49,25 @@ func (r *run) demoteOrPromote(p caller) {
 	_ = r.change(p, sim.Pick(p.Dice, firstVoters), 0, true)
 }
 
-// TestADepositServesOnce puts node 1 back to the disk that it stopped with, after it has run again,
-// while node 2, which knows better, is away. The later run has reached as few witnesses as it may.
-func TestADepositServesOnce(t *testing.T) {
-	scenario{seeds: 24, run: func(_ *testing.T, w *sim.World) int {
-		f := &forkRun{run: newListRun(w, true), dice: w.Dice("fork")}
-		defer f.stop()
-		for range 10 {
-			f.append(1)
-		}
-		var restore func()
-		if f.dice.Chance(0.3) { // the run between then knows of no receipt
-			restore = f.Node(1).SnapshotDisk()
-			f.Node(1).Stop(false)
-			stopped := f.Node(1).SnapshotDisk()
-			restore()
-			restore = stopped
-		} else {
-			f.Node(1).Stop(false)
-			restore = f.Node(1).SnapshotDisk()
-			sim.Pick(f.dice, []func(...*sim.Node){sim.Kill, sim.LosePower})(f.Node(1))
-		}
-		f.CutOff(3)
-		if f.dice.Chance(0.5) {
-			f.CutOffAll(3, 5)
-		}
-		f.Node(1).Start()
-		f.goOnWithout(3, 2, 4)
-		sim.LosePower(f.Node(1))
-		restore()
-		f.CutOff(2)
-		f.Node(1).Start()
-		f.goOnWithout(2, 3, 5)
-		f.meetAndAudit()
-		return len(f.acknowledged)
-	}}.check(t)
-}
-
-// TestTheDiskOfAStopProvesNothing has node 1 run on an older disk, heard by node 2 alone, and then reboot onto the disk that it stopped with.
+// TestTheDiskOfAStopProvesNothing has node 1 run on an older disk, and then reboot onto the disk that it stopped with.
 func TestTheDiskOfAStopProvesNothing(t *testing.T) {
 	scenario{seeds: 24, run: func(_ *testing.T, w *sim.World) int {
-		f := &forkRun{run: newListRun(w, true), dice: w.Dice("fork")}
+		f := &forkRun{run: newListRun(w), dice: w.Dice("fork")}
 		defer f.stop()
 		f.append(1)
 		f.Sleep(5 * time.Second)
 		older := f.Node(1).SnapshotDisk()
-		f.Node(1).Stop(false)
+		sim.Kill(f.Node(1))
 		stopped := f.Node(1).SnapshotDisk()
 		if older(); f.dice.Chance(0.5) {
 			sim.LosePower(f.Node(1))
 		}
-		f.Node(1).Neighbours = f.Nodes[1:2]
 		f.Node(1).Start()
 		f.append(1)
 		f.CutOff(3)
 		f.goOnWithout(3, 2, 4)
 		sim.LosePower(f.Node(1))
 		stopped()
-		f.Node(1).Neighbours = nil
 		f.CutOff(2)
 		f.Node(1).Start()
 		f.goOnWithout(2, 3, 5)
@@ -118,7 +79,7 @@ func TestTheDiskOfAStopProvesNothing(t *testing.T) {
 // TestRebootsAndDemotions has them meet all other faults, and old disks of node 1.
 func TestRebootsAndDemotions(t *testing.T) {
 	scenario{seeds: 6, run: func(_ *testing.T, w *sim.World) int {
-		l := logRun{history: newHistory(w), run: newListRun(w, true)}
+		l := logRun{history: newHistory(w), run: newListRun(w)}
 		defer l.stop()
 		for i := range 3 {
 			l.client(fmt.Sprint("writer", i), func(p caller) { l.write(p, p.IntN(20)) })
@@ -129,7 +90,7 @@ func TestRebootsAndDemotions(t *testing.T) {
 		var disks []func()
 		for end := time.Now().Add(stormTime); time.Now().Before(end) && !l.Failed(); l.Sleep(dice.Between(0, time.Second)) {
 			n := l.Node(sim.Pick(dice, firstVoters))
-			n.Stop(dice.Chance(0.2))
+			sim.Kill(n)
 			if n.ID == 1 {
 				if disks = append(disks, n.SnapshotDisk()); dice.Chance(0.3) {
 					sim.Pick(dice, disks)()
@@ -154,7 +115,7 @@ func TestRebootsAndDemotions(t *testing.T) {
 // TestOutliving loses one voter for good while voters are demoted and promoted. Nothing that was acknowledged may go with it.
 func TestOutliving(t *testing.T) {
 	scenario{seeds: 8, run: func(_ *testing.T, w *sim.World) int {
-		l := logRun{history: newHistory(w), run: newListRun(w, false)}
+		l := logRun{history: newHistory(w), run: newListRun(w)}
 		defer l.stop()
 		for i := range 3 {
 			l.client(fmt.Sprint("writer", i), func(p caller) { l.write(p, p.IntN(20)) })

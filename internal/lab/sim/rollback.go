@@ -21,10 +21,10 @@ func (n *Node) Snapshot() (restore func()) {
 
 // SnapshotDisk is Snapshot of the disk alone. No history may fork.
 func (n *Node) SnapshotDisk() (restore func()) {
-	copied, receipt := n.disk.Snapshot(), n.receipt
+	copied := n.disk.Snapshot()
 	return func() {
 		Kill(n)
-		n.disk, n.receipt = copied.Snapshot(), receipt
+		n.disk = copied.Snapshot()
 		n.disk.LosePower(n.dice.Rand)
 	}
 }

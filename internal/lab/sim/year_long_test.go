@@ -23,11 +23,11 @@ func TestAYearOfDoubleFaults(t *testing.T) {
 			assert.LessOrEqual(t, hours[shipped], cost*1.1, "%+v", p)
 		}
 	})
-	for _, deposits := range []bool{false, true} {
-		for _, demoteAfter := range []time.Duration{0, 5 * time.Second, time.Minute, shipped.demoteAfter} {
-			t.Run(fmt.Sprintf("deposits=%v,demotion=%v", deposits, demoteAfter), func(t *testing.T) {
+	for _, atStop := range []bool{false, true} {
+		for _, demoteAfter := range []time.Duration{0, 5 * time.Second, time.Minute, repairAfter} {
+			t.Run(fmt.Sprintf("atStop=%v,demotion=%v", atStop, demoteAfter), func(t *testing.T) {
 				t.Parallel()
-				p := policy{deposits, demoteAfter}
+				p := policy{atStop, demoteAfter}
 				cost := yearsOutage(t, p)
 				mu.Lock()
 				defer mu.Unlock()

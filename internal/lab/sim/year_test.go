@@ -16,11 +16,11 @@ import (
 
 // policy is how a group copes with a reboot while a voter is away.
 type policy struct {
-	deposits    bool
+	atStop      bool          // an orderly stop demotes a voter that is listed down
 	demoteAfter time.Duration // zero for never
 }
 
-var shipped = policy{deposits: true, demoteAfter: 5 * time.Minute}
+var shipped = policy{atStop: true, demoteAfter: 5 * time.Minute}
 
 // absence is one way for a node to be away.
 type absence struct {
@@ -36,6 +36,7 @@ const (
 	forGood = 1000 * time.Hour
 
 	listedAfter, replacedAfter = 9 * time.Second, 10 * time.Minute // which includes the queue and the copy
+	repairAfter                = 5 * time.Minute
 	promotedAfter              = 15 * time.Second
 	// personAfter is how long a stack is out before somebody removes its dead nodes.
 	personAfter = time.Hour
@@ -78,7 +79,7 @@ func (e *episode) leave(a absence, nodes ...peer.ID) (comeBack func()) {
 	}
 	for _, id := range nodes {
 		if e.away[id], e.changed[id] = a, time.Now(); a.orderly {
-			e.Node(id).Stop(false)
+			e.stopInOrder(id)
 		}
 		if a.reboots {
 			sim.LosePower(e.Node(id))
@@ -93,6 +94,13 @@ func (e *episode) leave(a absence, nodes ...peer.ID) (comeBack func()) {
 			e.Node(id).Start()
 		}
 	}
+}
+
+func (e *episode) stopInOrder(id peer.ID) {
+	if e.atStop && id != 3 && e.away[3].name != "" && time.Since(e.changed[3]) > listedAfter {
+		_ = e.change(caller{e.Node(1).Process(), e.dice}, 3, 0, true)
+	}
+	sim.Kill(e.Node(id))
 }
 
 // repair is that of node 1.
@@ -112,7 +120,7 @@ func (e *episode) repair() {
 			}
 		case isAway(id) && !e.away[id].wide && since > replacedAfter:
 			_ = e.change(p, id, 4, false)
-		case isAway(id) && votes && e.demoteAfter > 0 && since > listedAfter+e.demoteAfter && (e.away[id].wide || e.demoteAfter < shipped.demoteAfter):
+		case isAway(id) && votes && e.demoteAfter > 0 && since > listedAfter+e.demoteAfter && (e.away[id].wide || e.demoteAfter < repairAfter):
 			_ = e.change(p, id, 0, true) // otherwise its replacement is due, which comes first
 		case !isAway(id) && !votes && since > promotedAfter:
 			_ = e.change(p, 0, id, false)
@@ -163,7 +171,7 @@ func (f doubleFault) play(t *testing.T, p policy, seed uint64) (outage time.Dura
 	synctest.Test(t, func(t *testing.T) {
 		w := sim.NewWorld(seed, nil)
 		w.Run(func() {
-			e := &episode{&forkRun{run: newListRun(w, p.deposits), dice: w.Dice("episode")}, p, map[peer.ID]absence{}, map[peer.ID]time.Time{}}
+			e := &episode{&forkRun{run: newListRun(w), dice: w.Dice("episode")}, p, map[peer.ID]absence{}, map[peer.ID]time.Time{}}
 			defer e.stop()
 			outage = e.outage(f)
 			if served := e.listAt(e.Node(1), e.id); slices.ContainsFunc(e.acknowledged, func(item int) bool { return !slices.Contains(served, item) }) {

@@ -53,17 +53,6 @@ func (h *Host) putMark(key string, value marks.Value) {
 	}
 }
 
-// Marks returns those of the logs that are held here.
-func (h *Host) Marks() map[string]marks.Value {
-	all := map[string]marks.Value{}
-	for _, id := range h.List() {
-		if mark, marked := h.opts.Marks.Get(string(id)); marked {
-			all[string(id)] = mark
-		}
-	}
-	return all
-}
-
 // The slot's methods below need s.mu.
 
 // noteRead follows each reading of the log.
