@@ -323,7 +323,7 @@ answers on outbound connections. All of these form one history, so a stale answe
 | `zone-loss`, `zone-restart` | With `--zones 3`, a zone loses power, or gets SIGTERM |
 | `overload` | An app gets up to eight times what it can answer |
 | `restart-next`, `reboot` | SIGTERM for each node in turn, which ends its `--upgrade-from`; the same for one, after `prepare-reboot` |
-| `reboot-beside-dead`, `kill-in-reboot` | With five nodes, one is killed and another reboots in good order; a node is killed in its stop, and again in its start |
+| `reboot-beside-dead`, `kill-in-reboot` | With five nodes, one is killed and another reboots in good order once it lists that one as down; a node is killed in its stop, and again in its start |
 | `demote` | With `--node-flag=--demote-after=1s`, a node stays away until it has lost its votes, and another's machine then crashes. That one is also killed around the demotion and the promotion |
 
 A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB in `--dir`: on a tmpfs, other work does not disturb it. Every other node's sleeping stacks are kept out of the page cache.

@@ -26,18 +26,35 @@ func (s *strike) beside() *strike {
 	return &second
 }
 
-// rebootBesideDead reboots a node in good order while the victim is dead.
+// rebootBesideDead reboots a node in good order once it lists the victim as down.
 func (s *strike) rebootBesideDead() error {
 	s.sudden = true
-	return s.takeDown(history.Kill, func() error {
+	err := s.takeDown(history.Kill, func() error {
 		wait.For(s.ctx, chaos.Between(s.random, 0, s.hold))
+		if err := s.await("word of the death", s.isListedDown); err != nil {
+			return err
+		}
 		b := s.beside()
 		defer wait.For(s.ctx, healTime)
 		return b.takeDown(history.Restart, b.beforeReboot(b.victim), b.victim)
 	}, s.victim)
+	if err != nil {
+		return err
+	}
+	return s.await("the promotion", s.repaired)
 }
 
-// killInReboot ends a node as it deposits its marks, or soon after, and again as it redeems them.
+func (s *strike) isListedDown(ctx context.Context) error {
+	api := client.New(s.others[0].API, s.dev.Token)
+	defer api.Close()
+	nodes, err := api.Nodes(ctx, client.NodeQuery{})
+	if err == nil && !slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Name == s.victim.Name && n.State == "down" }) {
+		return fmt.Errorf("%s is not listed as down", s.victim.Name)
+	}
+	return err
+}
+
+// killInReboot ends a node in its orderly stop, or soon after, and again in its start.
 func (s *strike) killInReboot() error {
 	const stopTime, startTime = 2 * time.Second, time.Second
 	n, reboot := s.victim, s.beforeReboot(s.victim)
