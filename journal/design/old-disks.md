@@ -23,7 +23,7 @@ It then enters their highest term, gives no vote in that term, and backs no log 
 
 ## Cost
 
-A reboot beside a dead node stops the stacks that the two share, until `remove`, [with two exceptions](reboot-beside-dead-node.md). So does the first start after an upgrade, and each start in a container with a fresh `/dev/shm`.
+A reboot beside a dead node stops the stacks that the two share, until `remove`, [unless the dead one has lost its vote](reboot-beside-dead-node.md). So does the first start after an upgrade, and each start in a container with a fresh `/dev/shm`.
 Each sync of a log adds one 64-byte write to memory; that was not timed. A node's file stays until the machine reboots.
 
 Two tests cut a node's power while another was dead, and expected service. They now give the dead one up first. The tests of forks now put the marks back too, as nothing else forks a history.

@@ -1,6 +1,6 @@
 # A reboot beside a dead node heals by itself
 
-Topic: Data and ownership. An orderly stop deposits its marks with the neighbours, and a voter that is down for five minutes and not replaced becomes a learner.
+Topic: Data and ownership. A voter that is down becomes a learner when another stops in good order, or after five minutes if it is not replaced. Deposits of marks lost writes, and were removed.
 
 ## The problem
 
@@ -12,7 +12,8 @@ The window is the ten minutes of a repair, a day in a zone's outage, and for eve
 | Option | Heals | Price |
 |---|---|---|
 | **Demote** the silent voter. The other two were needed for each commit already, and once the log says so each can vouch for the other | Any reboot after the delay | If one of the two then fails, the demoted one is no help when it returns |
-| **Deposit** the marks at an orderly stop | An orderly reboot, also one that began before the death | None for quorums. It needs most neighbours up, so not in a zone's outage or beside a dead node among four or fewer |
+| **Demote at an orderly stop,** however short the absence has been | An orderly reboot that begins once the death is known | While the stopped node is away, the demoted one is no help |
+| Deposit the marks at an orderly stop | An orderly reboot, also one that began before the death | [Unsafe](#why-the-deposits-went). It also needs most neighbours up, so not in a zone's outage or beside a dead node among four or fewer |
 | Leave the digest with the stack's own replicas | | Not built: a plain restart would have to reach the one that holds it |
 | Record the demotion in the directory, where a survivor could lift it alone | Both double faults | Not built: shards of three have the same problem, and nowhere to record it |
 
@@ -29,34 +30,45 @@ It weighs each pair by how often it befalls one of 400,000 stacks. All rates are
 
 Crashes and power follow Dean's figures for a cluster of Google's. No roll goes on in a zone's outage, but one does beside a single dead node. Stack-hours without a quorum, from 6 draws of each pair, the same for all:
 
-| Demotion | Without deposits | With them |
-|---|---|---|
-| Never | 4,702 (`53947997`) | 3,130 |
-| After 5 s (`83cf5c64`) | 2,417 | 2,415 |
-| After 1 min | 2,323 | 2,194 |
-| After 5 min, unless it is being replaced | 3,605 | **2,033** |
+| Demotion | Alone | With deposits | And at an orderly stop |
+|---|---|---|---|
+| Never | 4,702 (`53947997`) | 3,130 | |
+| After 5 s (`83cf5c64`) | 2,417 | 2,415 | |
+| After 1 min | 2,323 | 2,194 | 2,322 |
+| After 5 min, unless it is being replaced | 3,605 | 2,033 | **2,258** |
 
-Most of what is left is time in which two of the three really are away. Six draws are coarse, so the last three of the right column were drawn again, 12 times from another seed: 2,370, 2,173 and 1,843. Beyond the figures, only the last row
-spares 400 groups a demotion and a promotion at every reboot, and lets an operator stop the next node as soon as one is back. No run lost a write.
+Most of what is left is time in which two of the three really are away. Six draws are coarse: the last three with deposits, drawn 12 times from another seed, gave 2,370, 2,173 and 1,843. So the figures do not part 2,258 from 2,323,
+and the model also lets a stop demote while a new replica is being copied, which the product does not. But only the last row spares 400 groups a demotion and a promotion at every reboot, and lets an operator stop the next node as soon as one is back.
+And the delay of a minute alone leaves a reboot in that minute stuck. No run lost a write, as none had an old disk.
 
 - **Deposits alone** leave the crashes during a zone's outage: 960 hours.
 - **An early demotion** makes deposits worthless, and pays whenever a second node fails while the first is away for a reboot or a short cut.
-- **A late demotion alone** leaves the reboots during a repair: 1,326 hours.
+- **A late demotion alone** leaves the reboots during a repair: 1,326 hours. Demoting at the stop removes them.
 
-`TestWhatHealsADoubleFault` keeps six such cases. Two still need a person: a crash within five minutes of a death, and a death while a demoted voter is cut off. The second healed by itself before.
+`TestWhatHealsADoubleFault` keeps six such cases. Three still need a person: a crash within five minutes of a death, a death during a reboot, and a death while a demoted voter is cut off. The last healed by itself before.
+
+## Why the deposits went
+
+They came in `63a6061c`, and went in `b8b6821b`. A stopping node gave a random number to its neighbours, and saved it with its marks. Each holder confirmed it only to the first later process that it heard from, and a start had to reach so many that the rest could not confirm it again.
+
+But a start from an older disk has no receipt, and asks the witnesses that its own list names. It can run unheard by the holders, and acknowledge writes. A reboot onto the disk of the stop is then believed.
+In the simulation (`1c3dc8b5`) that broke 18 of 24 seeds. We had thought that it took other neighbours. By the code, an older list that only has more of them down will do, since a start needs half of those that it lists as up.
+So will a damaged receipt with such a list, or a holder that is removed and still runs.
+
+| Cure | Why not |
+|---|---|
+| A fellow voter must also say that it has heard of no later run | The later run need not speak to it. Without a reboot it keeps its marks, and needs one voter. It can be vouched for through a relay, or without a voter that is removed. The voters can change after the stop. Each hole needs a rule of its own |
+| Deposit with the same nodes for the node's whole life | They die and are removed, and a disk from before the upgrade does not know them |
+| List it as not promised | `53947997` keeps those writes |
+
+The loss is a death during a reboot, and a reboot in the 9 s before a death is known. A stop could demote any voter that does not answer, but then nodes that stop together would demote each other.
 
 ## What it rests on
 
-**A deposit** is a random number. The stopping node gives it to its neighbours, and then saves it with its marks and their names. A holder confirms it only to the first later process that it hears from, and keeps it in memory alone, since its own disk could bring a spent one back.
-A start needs so many of its witnesses that the rest cannot confirm a deposit again. The number needed is set from that rule for starts, so a start needs no more nodes than before, unless its neighbours have changed. It then waits for the holders or their removal.
-
-The study proposed a strict majority of the neighbours that are up. That would have broken "any half of a cluster can start" after nodes were stopped one by one, so those that are down count too.
-
-A start from a disk that is older than the stop has no receipt, and spends the deposit only by its usual question to its witnesses. That is exact while the neighbours are the same. To be fooled, a node must run on such a disk, with mostly other neighbours which have seen no later counter,
-unheard by the holders, and then reboot onto the disk of the stop.
-
 **A demotion** is two ordinary changes in the log. Clocks and gossip only say when to try. A group of two has every commit on both disks, so after `remove` the survivor makes the learner its partner with nothing lost: no index is skipped, and images and tokens stay.
 It refuses if its own disk is in doubt, or if its log has both steps of a change of voters.
+
+A rebooted replica of a pair trusts its partner's word on the members. That holds through a promotion: the partner must store the second step, which tells it that the first is committed, and the same write names the third voter.
 
 ## Wrong guesses
 
@@ -65,7 +77,6 @@ It refuses if its own disk is in doubt, or if its log has both steps of a change
 
 ## Tests
 
-`TestADepositServesOnce`, `TestRebootsAndDemotions` and `TestOutliving` passed 300 seeds each. With holders that confirm to anyone, 9 of 36 seeds of the first two failed.
-The simulation has the production rule and log, but its own calls between witnesses, and a fixed set of them.
+`TestTheDiskOfAStopProvesNothing`, `TestRebootsAndDemotions` and `TestOutliving` passed 300 seeds each. The first is the case that the deposits failed.
 
-On five real nodes the four apps now answer within 2 s of the reboot. The checker's `reboot-beside-dead` breaks `takeover` on `53947997`, and no promise on this tree.
+On five real nodes the four apps answered within 1 s of the reboot. The checker's `reboot-beside-dead` now waits until the death is known, and breaks no promise.

@@ -18,8 +18,9 @@ import (
 )
 
 // While one voter of three is down, a reboot of another stops the group: it must hear both. So a voter that stays
-// down and is not replaced is made a learner. The other two were both needed for each commit already, and once the
-// log says so, each can vouch for the other. See journal/design/reboot-beside-dead-node.md.
+// down and is not replaced, or is down when another stops, is made a learner. The other two were both needed for each
+// commit already, and once the log says so, each can vouch for the other.
+// See journal/design/reboot-beside-dead-node.md.
 
 const (
 	stopDemotions        = 32 // at once

@@ -192,7 +192,7 @@ func TestWhatHealsADoubleFault(t *testing.T) {
 		lasts []bool // for each policy, whether the outage goes on after one of the two is back
 	}{
 		{doubleFault{death, reboot, forGood, minute, minute}, []bool{person, itself, itself}},
-		{doubleFault{reboot, death, 3 * minute, minute, forGood}, []bool{person, person, itself}},
+		{doubleFault{reboot, death, 3 * minute, minute, forGood}, []bool{person, person, person}},
 		{doubleFault{zoneOff, crash, 6 * time.Hour, 10 * minute, minute}, []bool{person, itself, itself}},
 		{doubleFault{partition, death, 3 * minute, minute, forGood}, []bool{itself, person, itself}},
 		{doubleFault{death, crash, forGood, minute, minute}, []bool{person, itself, person}},
