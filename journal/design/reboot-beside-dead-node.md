@@ -77,6 +77,6 @@ A rebooted replica of a pair trusts its partner's word on the members. That hold
 
 ## Tests
 
-`TestTheDiskOfAStopProvesNothing`, `TestRebootsAndDemotions` and `TestOutliving` passed 300 seeds each. The first is the case that the deposits failed.
+`TestTheDiskOfAStopProvesNothing`, the case that the deposits failed, and `TestOutliving` passed 300 seeds each. `TestRebootsAndDemotions` lost no write in 300, but [one never healed](../bugs/open/pair-with-damaged-log.md).
 
 On five real nodes the four apps answered within 1 s of the reboot. The checker's `reboot-beside-dead` now waits until the death is known, and breaks no promise.
