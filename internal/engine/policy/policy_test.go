@@ -222,3 +222,26 @@ func TestAScanIsStreamedHoweverShortTheProcessorsAre(t *testing.T) {
 	// The process waits so long for its turns that each fault might be taken for a burst of its own.
 	require.Less(t, follow(PricesAt(node, 1, true), 2*BurstPause, touches).faults, len(touches)/20)
 }
+
+func TestAProcessThatCatchesUpWithItsWindowsIsStreamedSooner(t *testing.T) {
+	windowsUntilStream := func(caughtUp int) (windows int) {
+		var f Forecast
+		for _, chunk := range scattered(heapPages/64, heapPages/64) {
+			for _, page := range []int{chunk * 64, chunk*64 + 20, chunk*64 + 40} {
+				advice := f.Fault(0, uint64(page), page, heapPages, fastDisk)
+				if advice.Rest == Now {
+					return windows
+				} else if advice.Window.Size() == image.WindowPages {
+					if windows++; windows <= caughtUp {
+						f.CaughtUp()
+					}
+					break
+				}
+			}
+		}
+		return windows
+	}
+	usual := windowsUntilStream(0)
+	require.Less(t, windowsUntilStream(heapPages), usual/2)
+	require.Equal(t, usual, windowsUntilStream(sweptWindows-1), "a few are chance")
+}

@@ -83,3 +83,16 @@ func TestAPageLoadSoonBuysASkeletonThatOneRequestDoesWithout(t *testing.T) {
 	node.Pressure = 1
 	require.Zero(t, onSkeleton(64, PricesAt(node, 6, true)).installed, "no processor is free to spare the faults")
 }
+
+func TestACappedDiskIsAskedForWholeWindowsOfASmallSkeleton(t *testing.T) {
+	window := func(streamMB time.Duration, position, lacking int) int {
+		node := pace.Prices{Fault: 150 * time.Microsecond, Request: 150 * time.Microsecond, MB: 2 * time.Millisecond, StreamMB: streamMB}
+		f := Forecast{Layers: sparseSkeleton{}}
+		return f.Fault(0, uint64(position), position, lacking, PricesAt(node, 1, true)).Window.Size()
+	}
+	const capped, good, packed, raw = 4 * time.Millisecond, 400 * time.Microsecond, 640, 641
+	require.Equal(t, 64, window(capped, packed, largePages))
+	require.Zero(t, window(good, packed, largePages))
+	require.Zero(t, window(capped, raw, largePages), "those take the bytes of three requests")
+	require.Zero(t, window(capped, packed, heapPages), "a large heap's neighbours there are strangers")
+}
