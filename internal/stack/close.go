@@ -19,9 +19,11 @@ func (m *Manager) Close(ctx context.Context) {
 	for _, id := range m.Held() {
 		evictions.Go(func() {
 			m.awaitCatchUp(ctx, id)
+			wasAwake := m.Active(id)
 			err := m.evict(ctx, id)
-			// An earlier copy may have failed. One that did not costs only a comparison.
-			if state, _ := m.Peek(id); err == nil && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
+			// An earlier copy may have failed. One that did not costs only a comparison, unless held requests are waking it.
+			state, _ := m.Peek(id)
+			if justCopied := wasAwake && m.Keeper.StandbyOf(id, state.State) != 0; err == nil && !justCopied && m.Keeper.AnswersFor(id, state.State) && m.Keeper.HasImages(id, state.State) {
 				err = m.Keeper.PushToStandby(ctx, id, state.State)
 			}
 			if err != nil && !m.IsGone(id) {
@@ -42,7 +44,7 @@ func (m *Manager) Close(ctx context.Context) {
 func (m *Manager) evict(ctx context.Context, id app.ID) error {
 	if s := m.session(id); s != nil {
 		defer m.Pace.Hurry(string(id))()
-		if err := s.sleep(ctx, life.Order{Force: life.Insist}); err != nil {
+		if err := s.sleep(ctx, life.Order{Force: life.Insist, Draft: true}); err != nil {
 			return err
 		}
 	}

@@ -44,6 +44,8 @@ type session struct {
 	answered atomic.Bool                   // a pass is done
 	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
 	yielder  atomic.Pointer[yielder]
+	drafting atomic.Bool
+	draftAt  atomic.Uint64 // the peer.ID that lacks little of the next images, or 0
 	disk     diskWatch
 	kernel   kernelWatch
 }
@@ -99,6 +101,9 @@ func (s *session) carryOut(effect life.Effect) {
 	case life.Clear:
 		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.clear(ctx, e) })
+	case life.Draft:
+		ctx := s.attempt.within(s.Context())
+		s.run(e.Task, func() error { s.draft(ctx, e); return nil })
 	case life.Save:
 		ctx := s.attempt.within(s.Context())
 		s.run(e.Task, func() error { return s.save(ctx, e) })

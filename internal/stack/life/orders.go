@@ -27,6 +27,8 @@ const (
 	Insist
 	// IfAsleep ends nothing, and fails with ErrInUse.
 	IfAsleep
+	// Hold holds new visits for a moment, and ends none: it fails if some outlast that.
+	Hold
 )
 
 // Order asks for a sleep. One sleep answers all the orders that wait, and is as forceful as the strongest.
@@ -38,6 +40,8 @@ type Order struct {
 	Unasked bool
 	// StopIfFull sets Stop for the next try, once the images have not fitted on the disk.
 	StopIfFull bool
+	// Draft has an eviction begin its save while the stack still serves. It ends for the next try once the images have not fitted on the disk.
+	Draft bool
 	// By, if set, is when the stack must be saved and copied.
 	By time.Time
 	// HandOver keeps the stack away from then on, since its replica is to go from among the Members of that index.
@@ -58,7 +62,7 @@ type order struct {
 	tried  bool // the sleep that is under way is on its behalf
 }
 
-func (o *order) evicts() bool { return o.Force == Evict || o.Force == Insist }
+func (o *order) evicts() bool { return o.Force == Evict || o.Force == Insist || o.Force == Hold }
 
 // patience is how long the order waits for visits that it may not end.
 func (o *order) patience() time.Duration {
@@ -71,6 +75,10 @@ func (o *order) patience() time.Duration {
 func (l *Life) take(e Ordered) {
 	if e.Force == IfAsleep && l.phase.HasEpoch() {
 		l.emit(Done{Order: e.ID, Err: ErrInUse})
+		return
+	}
+	if e.Force == Hold && l.absence.handOver.order != 0 { // it would end that with its own
+		l.emit(Done{Order: e.ID, Err: errHandingOver})
 		return
 	}
 	if e.HandOver {
@@ -104,6 +112,7 @@ func (l *Life) failSleep(err error) {
 		if o.tried = false; tried && o.Force == Insist && l.now.Sub(o.placed) <= insistFor {
 			o.retry = l.now.Add(retryPause)
 			o.Stop = o.Stop || o.StopIfFull && errors.Is(err, syscall.ENOSPC)
+			o.Draft = o.Draft && !errors.Is(err, syscall.ENOSPC)
 			return false
 		}
 		return tried
