@@ -160,6 +160,9 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
 		}
 	}
+	if bequest == nil && policy.IsCapped(p.opts.Pace.Prices()) {
+		return pace.LoadLimits{}
+	}
 	within, guess := p.opts.WholeWithin, p.opts.WholeWithin/guessesInWithin
 	if bequest != nil { // each worker would fault for its own copy
 		within, guess = 2*within, guess*time.Duration(len(p.originals))

@@ -245,3 +245,20 @@ func TestAProcessThatCatchesUpWithItsWindowsIsStreamedSooner(t *testing.T) {
 	require.Less(t, windowsUntilStream(heapPages), usual/2)
 	require.Equal(t, usual, windowsUntilStream(sweptWindows-1), "a few are chance")
 }
+
+func TestACappedDiskStreamsASmallHeapOnlyForALongChain(t *testing.T) {
+	const heap, pageLoad = heapPages / 64, 200
+	streamedAt := func(streamMB time.Duration) int {
+		var f Forecast
+		prices := PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 150 * time.Microsecond, MB: 2 * time.Millisecond, StreamMB: streamMB}, 1, true)
+		for i, page := range scattered(heap, heap) {
+			if f.Fault(0, uint64(page), page, heap, prices).Rest == Now {
+				return i
+			}
+		}
+		return heap
+	}
+	require.Less(t, streamedAt(cappedMB/2), pageLoad)
+	require.Greater(t, streamedAt(cappedMB), pageLoad)
+	require.Less(t, streamedAt(cappedMB), heap/4)
+}
