@@ -50,9 +50,16 @@ func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
 		return image.Options{Pace: pace.New(pace.Options{FreeMemory: func() (_, _ int64) { return free * megabyte, 1024 * megabyte }})}
 	}
 	for name, adjust := range map[string]func(*capture.RestoreOptions){
-		"all is well":       func(o *capture.RestoreOptions) { o.Image = nodeWith(512) },
-		"no time":           func(o *capture.RestoreOptions) { o.WholeWithin = time.Millisecond },
-		"a full node":       func(o *capture.RestoreOptions) { o.Image = nodeWith(384) },
+		"all is well": func(o *capture.RestoreOptions) { o.Image = nodeWith(512) },
+		"no time":     func(o *capture.RestoreOptions) { o.WholeWithin = time.Millisecond },
+		"a full node": func(o *capture.RestoreOptions) { o.Image = nodeWith(384) },
+		"a capped disk": func(o *capture.RestoreOptions) {
+			o.Image = nodeWith(512)
+			done, err := o.Image.Pace.IO(t.Context(), pace.WorkingSet, "other", megabyte)
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond) // the read takes at least that long
+			done()
+		},
 		"near to its limit": func(o *capture.RestoreOptions) { o.MemoryBytes = (heapMegabytes + 4) * megabyte },
 	} {
 		s.Sleep()
