@@ -54,6 +54,8 @@ The host grew busier from pair to pair, and in the third pair the tail was no be
 
 ## Polling
 
+[Spinning through a chain](chains-without-sleeping.md) has since replaced this.
+
 Workers used to poll for 80 µs before they slept. On eight busy cores that made a chain slower by half or more, so we took it out, and idle cores then lost about 60 µs a fault, in three runs of three.
 It is back, but only while the kernel reports little pressure on the processors. On eight idle cores of a noisy host, alternating:
 

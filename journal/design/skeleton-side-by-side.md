@@ -30,6 +30,8 @@ Faults on the skeleton, in means of three or four wakes on a busy machine:
 
 Go's six threads go on faulting while its skeleton comes.
 
+On a quiet machine the three together took the median wait from 517 to 414 ms for Node, from 434 to 407 for Python, and from 280 to 268 for Go, for no more processor time. [The table](chains-without-sleeping.md#what-each-part-gains) has the steps.
+
 **Cost.** Such a wake reads up to 45 MB more, and holds the whole skeleton, a tenth of its heap. The manifest of 2 GB of Node grows from 1.3 to 1.7 MB, since each island is an extent. Where skeleton and data take turns more often than one page in eight, the writer leaves them together.
 
 ## Not built
