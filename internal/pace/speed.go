@@ -89,6 +89,9 @@ type Prices struct {
 	MB time.Duration
 	// StreamMB is the disk's time for an MB of a load, whose reads come many at once.
 	StreamMB time.Duration
+	// Capped says that the disk has an allowance that a few wakes use up. A read is quick until then, so
+	// its own time hides what it costs the next wake. See journal/design/capped-disks.md.
+	Capped bool
 	// Pressure is the share of the time, from 0 to 1, in which threads wait for a processor.
 	Pressure float64
 }
@@ -105,5 +108,6 @@ func (s *Scheduler) Prices() Prices {
 	return Prices{
 		Fault: seconds(known.faultSeconds), Request: known.timeFor(requestOverheadBytes), Pressure: pressure,
 		MB: known.timeFor(1<<20) + seconds(pressure*readCPUPerMB.Seconds()), StreamMB: streams.timeFor(1<<20, time.Now()),
+		Capped: streams.isCapped(time.Now()),
 	}
 }

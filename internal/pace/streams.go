@@ -7,6 +7,8 @@ const (
 	streamsRemembered = 512 << 20
 	// streamMemory is how long that speed holds without a read. Wakes avoid slow streams, so little would show a recovery.
 	streamMemory = time.Minute
+	// A disk counts as capped once cappedBytes of streams, which one stall does not spoil, have taken cappedMB for each MB.
+	cappedBytes, cappedMB = 32 << 20, 2 * time.Millisecond
 )
 
 // streamSpeed estimates the disk from the reads that come many at once. A fault's lone read says nothing of those:
@@ -40,4 +42,8 @@ func (s *streamSpeed) forget(now time.Time) {
 func (s *streamSpeed) timeFor(cost float64, now time.Time) time.Duration {
 	s.forget(now)
 	return seconds(cost * (s.busySeconds + guessSeconds) / (s.doneCost + goodBytesPerSecond*guessSeconds))
+}
+
+func (s *streamSpeed) isCapped(now time.Time) bool {
+	return s.timeFor(1<<20, now) >= cappedMB && s.doneCost >= cappedBytes
 }

@@ -88,3 +88,18 @@ One of them still took 2 s, and it was not traced.
 
 Nothing has changed [there](../runs/storms-of-ff301f88.md#what-the-new-codes-slowest-wakes-wait-for): in `mixed-storm`, three fifths of their wait is the app's faults. Those are [mostly the requests' own records](skeleton.md#what-the-pages-are), in chains too short for Q.
 With R the long chain in 2 GB still lasts 1.8 to 2.7 s, though requests need not wait for all of it.
+
+## Knowing a collection sooner
+
+A collection of 1 GB brought windows for 400 ms, at a seventh of a stream's speed, before the rest was streamed. It goes from chunk to chunk at random, so it was not taken for a scan.
+But it catches up with its windows: it faults on a second page while the first is still being answered. Page loads of Node and Python did that at most three times in 78 wakes, and Go's 4 times at the median and once 165.
+So after 48 such windows in a burst, whole windows count fourfold, as a scan's do.
+
+| Windows before the stream, two wakes each | Without | With |
+|---|---|---|
+| Node, a read of every object | 744 | 389, 444 |
+| Node, a collection | 932 | 565, 1,119 |
+| Go, a collection | 1,190, 1,660 | 579, 791 |
+| Go, a read of every object | 344, 407 | 379, 446 |
+
+Where one figure stands, the log did not show the other wake's start. The machine was too busy to time them, so **no gain in the wait is shown.** The test is `TestAProcessThatCatchesUpWithItsWindowsIsStreamedSooner`.

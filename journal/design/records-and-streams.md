@@ -74,7 +74,7 @@ The study had not run the other scenarios. All ran on a quiet virtual machine wi
 
 ## Left
 
-- Let the price of a request decide whether records get windows. Going by a full queue would not do: a fast disk's queue is full beside a stream, which is when the rule is needed.
+- [A capped disk](capped-disks.md) now has rules of its own, but its records still get no windows. Going by a full queue would not do: a fast disk's queue is full beside a stream, which is when the rule is needed.
 - A node sees only its own faults, so a stream on another node of the same disk still slows them. Saves were not changed.
 - Cutting bulk reads to 128 KB was slower in both of the study's pairs, as a request costs that disk about 20 µs. Spinning for a read, and serving a fault on its own core, each gained under a tenth, for a tenth to a sixth more processor time.
 

@@ -160,7 +160,7 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
 		}
 	}
-	if bequest == nil && policy.IsCapped(p.opts.Pace.Prices()) {
+	if bequest == nil && p.opts.Pace.Prices().Capped {
 		return pace.LoadLimits{}
 	}
 	within, guess := p.opts.WholeWithin, p.opts.WholeWithin/guessesInWithin

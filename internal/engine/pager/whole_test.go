@@ -49,22 +49,25 @@ func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
 	nodeWith := func(free int64) image.Options {
 		return image.Options{Pace: pace.New(pace.Options{FreeMemory: func() (_, _ int64) { return free * megabyte, 1024 * megabyte }})}
 	}
+	afterRead := func(megabytes int) image.Options { // which takes at least 200 ms
+		node := nodeWith(512)
+		done, err := node.Pace.IO(t.Context(), pace.WorkingSet, "other", megabytes*megabyte)
+		require.NoError(t, err)
+		defer done()
+		time.Sleep(200 * time.Millisecond)
+		return node
+	}
 	for name, adjust := range map[string]func(*capture.RestoreOptions){
-		"all is well": func(o *capture.RestoreOptions) { o.Image = nodeWith(512) },
-		"no time":     func(o *capture.RestoreOptions) { o.WholeWithin = time.Millisecond },
-		"a full node": func(o *capture.RestoreOptions) { o.Image = nodeWith(384) },
-		"a capped disk": func(o *capture.RestoreOptions) {
-			o.Image = nodeWith(512)
-			done, err := o.Image.Pace.IO(t.Context(), pace.WorkingSet, "other", megabyte)
-			require.NoError(t, err)
-			time.Sleep(100 * time.Millisecond) // the read takes at least that long
-			done()
-		},
+		"all is well":       func(o *capture.RestoreOptions) { o.Image = nodeWith(512) },
+		"no time":           func(o *capture.RestoreOptions) { o.WholeWithin = time.Millisecond },
+		"a full node":       func(o *capture.RestoreOptions) { o.Image = nodeWith(384) },
+		"a stalled read":    func(o *capture.RestoreOptions) { o.Image = afterRead(1) },
+		"a capped disk":     func(o *capture.RestoreOptions) { o.Image = afterRead(40) },
 		"near to its limit": func(o *capture.RestoreOptions) { o.MemoryBytes = (heapMegabytes + 4) * megabyte },
 	} {
 		s.Sleep()
 		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { withinAnHour(o); adjust(o) }))
-		require.Equal(t, name == "all is well", s.Pager.IsWhole(), name)
+		require.Equal(t, name == "all is well" || name == "a stalled read", s.Pager.IsWhole(), name)
 	}
 }
 

@@ -248,9 +248,9 @@ func TestAProcessThatCatchesUpWithItsWindowsIsStreamedSooner(t *testing.T) {
 
 func TestACappedDiskStreamsASmallHeapOnlyForALongChain(t *testing.T) {
 	const heap, pageLoad = heapPages / 64, 200
-	streamedAt := func(streamMB time.Duration) int {
+	streamedAt := func(capped bool) int {
 		var f Forecast
-		prices := PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 150 * time.Microsecond, MB: 2 * time.Millisecond, StreamMB: streamMB}, 1, true)
+		prices := PricesAt(pace.Prices{Fault: 150 * time.Microsecond, Request: 150 * time.Microsecond, MB: 2 * time.Millisecond, StreamMB: 2 * time.Millisecond, Capped: capped}, 1, true)
 		for i, page := range scattered(heap, heap) {
 			if f.Fault(0, uint64(page), page, heap, prices).Rest == Now {
 				return i
@@ -258,7 +258,7 @@ func TestACappedDiskStreamsASmallHeapOnlyForALongChain(t *testing.T) {
 		}
 		return heap
 	}
-	require.Less(t, streamedAt(cappedMB/2), pageLoad)
-	require.Greater(t, streamedAt(cappedMB), pageLoad)
-	require.Less(t, streamedAt(cappedMB), heap/4)
+	require.Less(t, streamedAt(false), pageLoad)
+	require.Greater(t, streamedAt(true), pageLoad)
+	require.Less(t, streamedAt(true), heap/4)
 }

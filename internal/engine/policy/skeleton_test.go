@@ -85,12 +85,12 @@ func TestAPageLoadSoonBuysASkeletonThatOneRequestDoesWithout(t *testing.T) {
 }
 
 func TestACappedDiskIsAskedForWholeWindowsOfASmallSkeleton(t *testing.T) {
-	window := func(streamMB time.Duration, position, lacking int) int {
-		node := pace.Prices{Fault: 150 * time.Microsecond, Request: 150 * time.Microsecond, MB: 2 * time.Millisecond, StreamMB: streamMB}
+	window := func(capped bool, position, lacking int) int {
+		node := pace.Prices{Fault: 150 * time.Microsecond, Request: 150 * time.Microsecond, MB: 2 * time.Millisecond, Capped: capped}
 		f := Forecast{Layers: sparseSkeleton{}}
 		return f.Fault(0, uint64(position), position, lacking, PricesAt(node, 1, true)).Window.Size()
 	}
-	const capped, good, packed, raw = 4 * time.Millisecond, 400 * time.Microsecond, 640, 641
+	const capped, good, packed, raw = true, false, 640, 641
 	require.Equal(t, 64, window(capped, packed, largePages))
 	require.Zero(t, window(good, packed, largePages))
 	require.Zero(t, window(capped, raw, largePages), "those take the bytes of three requests")
