@@ -109,7 +109,7 @@ func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))
 	for i, sp := range p.spaces {
-		w.GatherSkeleton(sp.changedPages() > policy.LargePages)
+		w.GatherSkeleton(os.Getenv("X_SCATTER") == "" && sp.changedPages() > policy.LargePages)
 		heads, err := sp.writeHeads(ctx, w, sources[i])
 		if err == nil {
 			err = writePieces(ctx, w, sources[i], sp.pieces, &memories[i], heads)

@@ -1,5 +1,7 @@
 package policy
 
+import "tidewell/internal/exp"
+
 // A page of pointers or small objects is touched many times as often as one of opaque data, and it packs. So faults on
 // such pages, the skeleton, are counted apart, and buy only their like. See journal/design/skeleton.md.
 
@@ -30,7 +32,7 @@ func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range,
 	for _, size := range skeletonSizes {
 		a := area{Around(position, size), true}
 		t := f.ranges[a]
-		if t.spread() < leastSkeletonFaults {
+		if size > 16384 && exp.Is("near") || t.spread() < leastSkeletonFaults {
 			continue
 		}
 		if t.cost == 0 {
