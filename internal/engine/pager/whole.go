@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/exp"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 	"tidewell/internal/wait"
@@ -62,7 +63,9 @@ func (p *Pager) isLoadingWhole() bool { return p.isWhole() && !wait.Closed(p.may
 
 // startWhole loads the tree whole if it may.
 func (p *Pager) startWhole() {
-	if p.opts.WholeWithin == 0 && !p.opts.Eager {
+	pr := p.opts.Pace.Prices()
+	exp.Add(&exp.Event{Stack: p.opts.Stack, Kind: 'p', Began: exp.Now(), Address: uint64(pr.Fault.Microseconds()), IO: pr.Request.Microseconds(), IODone: pr.MB.Microseconds(), Answer: pr.StreamMB.Microseconds()})
+	if exp.Is("nowhole") || p.opts.WholeWithin == 0 && !p.opts.Eager {
 		return
 	}
 	bequest := p.findBequest()
