@@ -42,10 +42,12 @@ type Status struct {
 	RolledBack bool
 	// Full has a sentence for each volume that has no room.
 	Full []string
-	// Outdated says that the stack waits to be renewed. Only its home knows.
-	Outdated bool
+	// Outdated lists the parts that wait to be renewed. Only the stack's home knows.
+	Outdated []app.Part
 	// AwakeBecause says why a stack that is awake does not sleep.
 	AwakeBecause string
+	// WokenByRequest is the route of the request that woke it, if one did.
+	WokenByRequest string
 	// LastWake is the stack's latest wake, if this node remembers it.
 	LastWake *Wake
 }
@@ -85,7 +87,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status := Status{
 		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Level: max(state.Level, format.Oldest), Replicas: m.Replicas(id),
-		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.notesOn(id).outdated,
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.outdatedParts(id),
 	}
 	status.Release, _ = state.Release()
 	status.Origin = state.Origin
@@ -154,15 +156,20 @@ func (s *session) describe(status *Status) {
 	}
 	status.State = app.Awake
 	wake := s.trace(instance)
-	status.LastWake = &wake
+	if status.LastWake = &wake; s.firstAsk.Route != "" {
+		status.WokenByRequest = s.firstAsk.describe()
+	}
 	switch {
 	case status.Release.StaysAwake() && status.Parts[app.Web].State == app.Awake:
 		status.AwakeBecause = status.Release.WhyAwake()
 	case view.Inside > 0:
-		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d", view.Inside)
+		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d (%s)", view.Inside, s.occupants())
 	case view.KeptAwake != "":
 		status.AwakeBecause = view.KeptAwake
 	default:
 		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", view.IdleFor(time.Now()).Round(time.Second), status.Release.Idle)
+		if last := s.lastVisit(); last != "" {
+			status.AwakeBecause += "; last visit: " + last
+		}
 	}
 }

@@ -19,7 +19,9 @@ import (
 	"tidewell/internal/build"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/account"
 	"tidewell/internal/front/domain"
+	"tidewell/internal/front/requests"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
@@ -33,18 +35,21 @@ import (
 
 // Options connects the API to its node.
 type Options struct {
-	Cluster *cluster.Cluster
-	Stacks  *stack.Manager
-	Host    *host.Host
-	Bundles *bundle.Store
-	Builder *build.Builder
-	Router  *route.Router
-	Domains *domain.Keeper
+	Cluster  *cluster.Cluster
+	Stacks   *stack.Manager
+	Host     *host.Host
+	Bundles  *bundle.Store
+	Builder  *build.Builder
+	Router   *route.Router
+	Domains  *domain.Keeper
+	Requests *requests.Recorder
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
 	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
 	Archiver    *archive.Archiver
 	OpenArchive func(location string) (*bucket.Bucket, error)
+	// DNS has the records by which accounts show that they control a domain.
+	DNS account.Resolver
 	// Token may do everything.
 	Token  string
 	Logger *slog.Logger
@@ -60,9 +65,10 @@ type API struct {
 	calls, uploads, builds, logReads turns
 	orders                           orders
 	expiring                         sync.Map // the IDs that WatchExpiry watches
-	lastOrigins                      atomic.Pointer[readOrigins]
+	lastRoster                       atomic.Pointer[keptRoster]
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
+	routes            map[string]token.Action
 }
 
 // Handler serves a call. If it fails before it has answered, the error is the answer.
@@ -71,10 +77,22 @@ type Handler func(http.ResponseWriter, *http.Request) error
 // New returns an API that already serves other nodes. Server serves clients.
 func New(opts Options) *API {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
-	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux()}
+	a := &API{Options: opts, peers: opts.Cluster.Peers, public: http.NewServeMux(), forwarded: http.NewServeMux(), routes: map[string]token.Action{}}
 	a.homes = upstream.NewPeers(a.peers, forwardService)
 	a.creations = newCreations(runtime.NumCPU())
+	a.addRoutes()
+	a.servePeers()
+	return a
+}
 
+// Routes returns the action that each call needs, by its pattern.
+func Routes() map[string]token.Action {
+	a := &API{public: http.NewServeMux(), forwarded: http.NewServeMux(), routes: map[string]token.Action{}}
+	a.addRoutes()
+	return a.routes
+}
+
+func (a *API) addRoutes() {
 	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
 	a.Handle(drainPattern, token.Operate, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
@@ -91,9 +109,18 @@ func New(opts Options) *API {
 	a.Handle("GET /v1/tokens", token.Operate, a.listTokens)
 	a.Handle("POST /v1/tokens", token.Operate, a.createToken)
 	a.Handle("DELETE /v1/tokens/{token}", token.Operate, a.revokeToken)
+	a.Handle("GET /v1/accounts", token.Operate, a.listAccounts)
+	a.Handle("POST /v1/accounts", token.Operate, a.createAccount)
+	a.Handle("GET /v1/accounts/{account}", token.Browse, a.showAccount)
+	a.Handle("PATCH /v1/accounts/{account}", token.Operate, a.changeAccount)
+	a.Handle("GET /v1/accounts/{account}/apps", token.Browse, a.listApps)
+	a.Handle("GET /v1/accounts/{account}/tokens", token.Administer, a.listAccountTokens)
+	a.Handle("POST /v1/accounts/{account}/tokens", token.Administer, a.createAccountToken)
+	a.Handle("DELETE /v1/accounts/{account}/tokens/{token}", token.Administer, a.revokeAccountToken)
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
-	a.Handle("GET /v1/apps", token.Operate, a.listApps)
+	a.Handle("GET /v1/apps", token.Browse, a.listApps)
 	a.Handle("GET /v1/apps/{name}/logs", token.Inspect, a.logs)
+	a.Handle("GET /v1/apps/{name}/requests", token.Inspect, a.requestLog)
 	a.Handle("POST /v1/apps/{name}/builds", token.Change, a.build)
 	a.Handle("POST /v1/apps/{name}/abandon", token.Destroy, a.abandon)
 	a.Handle("GET /v1/apps/{name}/domains", token.View, a.listDomains)
@@ -118,8 +145,11 @@ func New(opts Options) *API {
 	a.handleAtHome("POST /v1/apps/{name}/origin", token.Change, a.createFork, a.fork)
 	a.handleAtHome("POST /v1/apps/{name}/restore", token.Change, prepareRestore, a.restore)
 	a.handleAtHome(tunnelPattern, token.Console, nil, a.tunnel)
+}
 
+func (a *API) servePeers() {
 	a.handleForwarded("GET /logs/{id}", a.serveLogs)
+	a.handleForwarded("GET /requests/{id}", a.serveRequests)
 	peer.Handle(a.peers, fateCall, a.serveFate)
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
@@ -127,7 +157,6 @@ func New(opts Options) *API {
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)
 	go func() { _ = fromPeers.Serve(listener) }() // until the transport is closed
-	return a
 }
 
 // Server returns a new server for clients.
@@ -152,13 +181,16 @@ func (a *API) server(handler http.Handler) *http.Server {
 	}
 }
 
-// Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name.
+// Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name,
+// and the handler must find that app by namedApp. Likewise for {account} and namedAccount.
 func (a *API) Handle(pattern string, needs token.Action, handler Handler) {
-	handler = a.outlastingStop(pattern, handler)
+	handler, a.routes[pattern] = a.outlastingStop(pattern, handler), needs
 	a.public.Handle(pattern, a.answering(a.authorized(needs, func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("name"); name != "" {
 			if err := app.CheckName(name); err != nil {
 				return badRequest(err)
+			} else if err := a.refuseOthersApp(r); err != nil {
+				return err
 			}
 		}
 		return handler(w, r)

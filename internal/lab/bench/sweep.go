@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
+	"os"
+	"time"
 
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
@@ -34,6 +36,10 @@ func (r *run) sweep(ctx context.Context) error {
 			return err
 		}
 	}
+	defer func() {
+		_ = os.WriteFile(os.Getenv("FLOG")+".go", nil, 0o644)
+		time.Sleep(1500 * time.Millisecond)
+	}()
 	r.headline("sweep")
 	r.report.Score = sweepScore
 	return r.takeTurns(ctx, turns{

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,7 +42,7 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	var rows [][]string
 	for _, row := range [][]string{
-		{"name", status.Name}, {"url", status.URL}, {"state", string(status.State)},
+		{"name", status.Name}, {"account", status.Account}, {"url", status.URL}, {"state", string(status.State)},
 		{"failing because", status.Failure}, {"release", "v" + strconv.Itoa(status.Version)},
 		{"owner", status.Owner}, {"replicas", strings.Join(status.Replicas, ", ")}, {"behind", strings.Join(status.Behind, ", ")},
 		{"short of disk", strings.Join(status.Short, ", ")},
@@ -49,14 +50,18 @@ func (v *statusVerb) Run(ctx context.Context, api *client.Client) error {
 			status.DiskUsedBytes[app.DB]>>20, status.DiskUsedBytes[app.Web]>>20, status.DiskLimitBytes>>20)},
 		{"fork of", describeOrigin(status.Origin)}, {"turned off", listActivities(status.Off)},
 		{"redis", redis}, {"archive", describeArchive(status.Archive)}, {"warning", strings.Join(doubts, "; ")},
-		{"woken by", status.WokenBy}, {"awake because", status.AwakeBecause},
+		{"woken by", strings.TrimSpace(status.WokenBy + " " + status.WokenByRequest)}, {"awake because", status.AwakeBecause},
 	} {
 		if row[1] != "" {
 			rows = append(rows, row)
 		}
 	}
 	for _, part := range app.Parts {
-		rows = append(rows, []string{string(part), describePart(status.Parts[part], status.Details[part])})
+		text := describePart(status.Parts[part], status.Details[part])
+		if slices.Contains(status.OutdatedParts, part) {
+			text += "; outdated"
+		}
+		rows = append(rows, []string{string(part), text})
 	}
 	for _, worker := range status.Workers {
 		rows = append(rows, []string{"process " + worker.Name, fmt.Sprintf("%s; restarts: %d", worker.State, worker.Restarts)})
