@@ -1,7 +1,5 @@
 package policy
 
-import "tidewell/internal/exp"
-
 // A page of pointers or small objects is touched many times as often as one of opaque data, and it packs. So faults on
 // such pages, the skeleton, are counted apart, and buy only their like. See journal/design/skeleton.md.
 
@@ -32,7 +30,7 @@ func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range,
 	for i, size := range skeletonSizes {
 		a := area{Around(position, size), true}
 		t := f.ranges[a]
-		if size > 16384 && exp.Is("near") || t.spread() < leastSkeletonFaults {
+		if t.spread() < leastSkeletonFaults {
 			continue
 		}
 		if t.cost == 0 {
