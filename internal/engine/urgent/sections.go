@@ -19,7 +19,7 @@ const briefTurn, spunTurns = 30 * time.Microsecond, 4
 // clearsSoon waits for that long, without sleeping, until the word is 0.
 func clearsSoon(word *atomic.Uint32) bool {
 	for began := time.Now(); word.Load() != 0; {
-		if time.Since(began) > time.Duration(exp.Int("brief", int(briefTurn/1000)))*1000 {
+		if time.Since(began) > time.Duration(exp.Brief.Load()) {
 			return false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -155,6 +156,9 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
+	if filepath.Base(filepath.Dir(r.Dir)) == "ram" { // a profile of the processors, without a disk
+		return sleepUntil(ctx, time.Now().Add(300*time.Millisecond))
+	}
 	timeout := settleTimeout
 	if r.hurried {
 		timeout = hurriedTimeout
