@@ -32,6 +32,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
+| Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | An orderly stop deposits its marks with the neighbours, and a voter that is down for five minutes and not replaced becomes a learner. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
@@ -40,6 +41,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
+| Data and ownership | [suspension](design/suspension.md) | It stands in the stack's own state, which a wake reads anyway, and it does not refuse claims. |
 | Data and ownership | [usage](design/usage.md) | An owner reports its epoch's total every 45 s and in its seal, and a replica reports what it saw outside any epoch. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
 | Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
@@ -84,6 +86,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
+| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
@@ -91,6 +94,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
+| Speed under load | [resting](design/resting.md) | A node's chores for idle stacks wake it together, and those with nothing to watch do not run. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
@@ -125,6 +129,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [repair-brake](design/repair-brake.md) | Wide outages are waited out, new replicas leave the tenants room, and zones are spread again at repair's pace. |
 | The cluster and its front | [request-log](design/request-log.md) | The node that passes an app's response on logs it, in batches, and an entry sends its own refusals to a replica. |
 | The cluster and its front | [requests](design/requests.md) | What health checks, deploys, stops and half-closes mean. Stands: yes. |
+| The cluster and its front | [rolling](design/rolling.md) | `roll` runs on the operator's side, asks the groups themselves whether a node can be spared, and two rolls change the cluster key. |
 | The cluster and its front | [round-trips](design/round-trips.md) | Connections to the directory are kept, and a wake's ask rides in the TLS hello. Stands: yes. |
 | The cluster and its front | [shard-window](design/shard-window.md) | Sixteen open changes on each node could keep a slow cluster busy with nothing but their repeats. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
@@ -233,9 +238,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [moved-to-prepared-node](bugs/open/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
-| [outgrown-app-has-no-spare](bugs/open/outgrown-app-has-no-spare.md) | C | An app that has outgrown one replica's disk is down while another of its nodes restarts. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
@@ -790,6 +793,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mark-says-unmounted](bugs/fixed/mark-says-unmounted.md) | C | `mark` and `fork` could fail with "volume was unmounted", which did not say what became of them. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [moved-to-prepared-node](bugs/fixed/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
 | [new-volume-in-used-data](bugs/fixed/new-volume-in-used-data.md) | C | An app that had files in `/data` did not get an image's new `VOLUME` there. | fixed |
@@ -798,6 +802,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [older-state-stops-app](bugs/fixed/older-state-stops-app.md) | C | An older copy of the home's state file stopped the app for a minute. | fixed |
+| [outgrown-app-has-no-spare](bugs/fixed/outgrown-app-has-no-spare.md) | C | An app that has outgrown one replica's disk is down while another of its nodes restarts. | closed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-past-as-another-history](bugs/fixed/own-past-as-another-history.md) | C | The archive took an app's own past for another history, and kept it for good. | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |

@@ -39,11 +39,13 @@ type summary struct {
 
 	HeldBytes int64 `cbor:"54,keyasint,omitempty"`
 	UsedUnix  int64 `cbor:"55,keyasint,omitempty"`
+
+	Suspended app.Suspension `cbor:"240,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
 	return summary{
-		State: s.State, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
+		State: s.State, Suspended: s.Suspended, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
 		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: len(s.Outdated) > 0,
 		HeldBytes: s.HeldBytes, UsedUnix: s.UsedUnix,
 	}
@@ -193,6 +195,9 @@ func (a *API) listNodes(w http.ResponseWriter, r *http.Request) error {
 			break
 		}
 		page.Items = append(page.Items, item)
+	}
+	if r.FormValue("vitals") == "true" {
+		a.addVitals(r.Context(), page.Items)
 	}
 	return Answer(w, page, nil)
 }

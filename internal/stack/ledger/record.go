@@ -44,7 +44,8 @@ const (
 	KindWatch
 	KindDomains
 	KindPoint
-	KindUsage // from format.Seven on
+	KindUsage // from format.Seven on, as are those below
+	KindSuspend
 )
 
 // Record is one entry of a stack's log. All but an activation and a KindUsage carry the epoch of
@@ -69,6 +70,8 @@ type Record struct {
 	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
 	// Domains is what a KindDomains sets.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
+	// Suspended is what a KindSuspend sets.
+	Suspended app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
 	// History is all that a KindPoint has. A seal may have it too.
 	History *Edit `cbor:"70,keyasint,omitempty" level:"5"`
 	// Rewind makes a seal one, and Release is then the next.
@@ -171,7 +174,7 @@ func Decode(b []byte) (Record, error) {
 		return Record{}, fmt.Errorf("%w: format %d needs a newer Tidewell", errBadRecord, b[0])
 	}
 	kind := Kind(b[1])
-	if kind < KindActivate || kind > KindUsage || int(b[2]) >= len(storedParts) {
+	if kind < KindActivate || kind > KindSuspend || int(b[2]) >= len(storedParts) {
 		return Record{}, fmt.Errorf("%w: kind %d, part %d", errBadRecord, b[1], b[2])
 	}
 	r := Record{Level: level, Kind: kind, Part: storedParts[b[2]], Epoch: binary.BigEndian.Uint64(b[3:]), Seq: binary.BigEndian.Uint64(b[11:])}
