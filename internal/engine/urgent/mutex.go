@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/exp"
 )
 
 // Mutex is a sync.Mutex for short turns that urgent threads share. As with Sections, a waiter lends the holder its
@@ -18,7 +20,7 @@ type Mutex struct {
 // Lock keeps the goroutine on its thread until Unlock.
 func (m *Mutex) Lock() {
 	runtime.LockOSThread()
-	ordered := m.order.lock(uint32(unix.Gettid()))
+	ordered := !exp.NoMutex.Load() && m.order.lock(uint32(unix.Gettid()))
 	if m.mu.Lock(); ordered {
 		m.held = &m.order
 	}
