@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/exp"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
 	"tidewell/internal/wait"
@@ -62,7 +63,7 @@ func (p *Pager) isLoadingWhole() bool { return p.isWhole() && !wait.Closed(p.may
 
 // startWhole loads the tree whole if it may.
 func (p *Pager) startWhole() {
-	if p.opts.WholeWithin == 0 && !p.opts.Eager {
+	if exp.Is("nowhole") && p.opts.Pace.Prices().StreamMB >= 2*time.Millisecond || p.opts.WholeWithin == 0 && !p.opts.Eager {
 		return
 	}
 	bequest := p.findBequest()
