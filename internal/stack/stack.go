@@ -219,6 +219,12 @@ func (m *Manager) Replicas(id app.ID) []peer.ID {
 	return members.Voters
 }
 
+// Learners returns the nodes that have a place in the stack's log but no vote: one that is joining, or is demoted while it is down.
+func (m *Manager) Learners(id app.ID) []peer.ID {
+	members, _ := m.Groups.Members(directory.GroupID(id))
+	return members.Learners
+}
+
 func (m *Manager) otherReplicas(id app.ID) []peer.ID {
 	return slices.DeleteFunc(m.Replicas(id), func(node peer.ID) bool { return node == m.self })
 }

@@ -24,6 +24,7 @@ type Status struct {
 	Epoch         uint64
 	Level         format.Level
 	Replicas      []peer.ID
+	Learners      []peer.ID
 	Release       app.Release // zero before the first deploy
 	Origin        ledger.Origin
 	Suspended     app.Suspension
@@ -90,7 +91,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status := Status{
 		ID: id, State: app.Stopped, Owner: state.Owner, Epoch: state.Epoch, Level: max(state.Level, format.Oldest), Replicas: m.Replicas(id),
-		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.outdatedParts(id),
+		Parts: map[app.Part]host.PartStatus{}, LastWake: m.lastWake(id, state.Epoch), Outdated: m.outdatedParts(id), Learners: m.Learners(id),
 	}
 	status.Release, _ = state.Release()
 	status.Origin, status.HeldBytes, status.UsedUnix = state.Origin, state.HeldBytes(), state.Usage.UsedUnix

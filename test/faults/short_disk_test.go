@@ -146,3 +146,21 @@ func TestAFollowerThatCannotStayBehindIsNotFilled(t *testing.T) {
 	require.Contains(t, c.Refused("run", "filler", "--", "dd", "if=/dev/urandom", "of=/data/fill", "bs=1M", "count=1000", "conv=fsync"), "No space left on device")
 	require.False(t, logged(earlier, "no space left"))
 }
+
+// The hand-over itself fills the disk here, with the pages that PostgreSQL has yet to write.
+func TestAHomeThatACheckpointFillsIsLeft(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	short, via := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", short)
+	a.writeAndRead(via)
+	c.Tidewell("psql", "shop", "--", "-c", "create table bulk (a uuid, b uuid, c uuid, d uuid)",
+		"-c", "insert into bulk select gen_random_uuid(), gen_random_uuid(), gen_random_uuid(), gen_random_uuid() from generate_series(1, 1000000)")
+
+	leaveFree(t, short.Dir, 6<<20)
+	c.Eventually("its disk has failed", func() bool { return logged(short, "replica stopped") })
+	c.Eventually("a write is taken", func() bool { return a.tryWrite(via, 16) == acknowledged })
+	require.NotEqual(t, short, a.owner())
+	require.Equal(t, "1000000", c.SQL("shop", "select count(*) from bulk"))
+}

@@ -14,6 +14,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/front/token"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
@@ -66,7 +67,11 @@ func (a *API) createFork(call *stackCall) error {
 			return nil, stack.Unavailable(fmt.Errorf("no replica of %s answers", order.From))
 		}
 		home := max(slices.Index(known.Replicas, known.Owner), 0) // which is never behind
-		return slices.Concat(known.Replicas[home:], known.Replicas[:home]), nil
+		nodes := slices.Concat(known.Replicas[home:], known.Replicas[:home])
+		if len(nodes) < placement.Copies { // a demoted voter may be the only third copy to be had
+			nodes = append(nodes, known.Learners...)
+		}
+		return nodes, nil
 	})
 }
 

@@ -36,6 +36,7 @@ type summary struct {
 	Replicas []peer.ID `cbor:"5,keyasint"`
 	Full     []string  `cbor:"6,keyasint,omitempty"`
 	Outdated bool      `cbor:"7,keyasint,omitempty"`
+	Learners []peer.ID `cbor:"13,keyasint,omitempty"`
 
 	HeldBytes int64 `cbor:"54,keyasint,omitempty"`
 	UsedUnix  int64 `cbor:"55,keyasint,omitempty"`
@@ -46,7 +47,7 @@ type summary struct {
 func summarize(s stack.Status) summary {
 	return summary{
 		State: s.State, Suspended: s.Suspended, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
-		Version: s.Release.Version, Replicas: s.Replicas, Full: s.Full, Outdated: len(s.Outdated) > 0,
+		Version: s.Release.Version, Replicas: s.Replicas, Learners: s.Learners, Full: s.Full, Outdated: len(s.Outdated) > 0,
 		HeldBytes: s.HeldBytes, UsedUnix: s.UsedUnix,
 	}
 }

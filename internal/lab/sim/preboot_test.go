@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/preboot"
 	"tidewell/internal/stack/verb"
+	"tidewell/internal/store/group"
 )
 
 func TestAStackThatWouldBootIsBootedAhead(t *testing.T) {
@@ -45,6 +48,7 @@ func TestAStackThatWouldBootIsBootedAhead(t *testing.T) {
 		"all have a new kernel":              {newKernel, 1, host.FromImage},
 		"its standby has the old kernel":     {func(l *lifeCycleRun) { clear(l.images.held[1]) }, 0, host.FromImage},
 		"a replica that is away may have it": {func(l *lifeCycleRun) { newKernel(l); sim.Kill(l.Node(3)) }, 0, host.FromBoot},
+		"so may one that has lost its vote":  {func(l *lifeCycleRun) { l.onlyStandbyIs(1); sim.Kill(l.Node(1)); l.demoteVia(2, 1) }, 0, host.FromBoot},
 		"the reboot is yet to come":          {reboot, 0, host.FromBoot},
 		"it was deployed not to start":       {func(l *lifeCycleRun) { l.deployVia(1) }, 0, host.FromBoot},
 		"and its home crashed in an import": {func(l *lifeCycleRun) {
@@ -82,6 +86,14 @@ func TestAnAppThatIsYetToBeStartedIsNotBootedAfterACrash(t *testing.T) {
 		l.images.onStart = func(_ peer.ID, name app.Part, _ host.Origin) { l.Failf("the %s was started", name) }
 		l.bootAheadFor(5 * time.Minute)
 	})
+}
+
+func (l *lifeCycleRun) demoteVia(node, old peer.ID) {
+	if err := l.withGroup(caller{l.Node(node).Process(), l.Dice()}, 10*time.Second, func(ctx context.Context, g *group.Handle) error {
+		return errors.Join(g.Lead(ctx), g.Replace(ctx, old, 0), g.Enrol(ctx, old))
+	}); err != nil {
+		l.Failf("demote %d: %v", old, err)
+	}
 }
 
 func (l *lifeCycleRun) bootAheadFor(d time.Duration) {

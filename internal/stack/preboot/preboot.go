@@ -98,9 +98,10 @@ func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) b
 	if m.Platform != nil && !state.Sealed.RunsOn(m.Platform(m.Peers.Self())) && m.Runner.Has(id, state.Sealed) {
 		return true // it would boot here, with its cache's spare keys
 	}
-	// As after a new kernel. A replica that is away may yet run them.
+	// As after a new kernel. A replica that is away may yet run them, as may one that has lost its vote.
 	isAway := func(node peer.ID) bool { return b.Lost(node, 0) }
-	return !m.Runner.Has(id, state.Sealed) && !slices.ContainsFunc(m.Replicas(id), isAway) && m.Keeper.FindHolder(ctx, id, state) == 0
+	return !m.Runner.Has(id, state.Sealed) && !slices.ContainsFunc(m.Replicas(id), isAway) && len(m.Learners(id)) == 0 &&
+		m.Keeper.FindHolder(ctx, id, state) == 0
 }
 
 // BootDue returns once the boots that are due have ended.
