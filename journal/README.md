@@ -72,6 +72,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [lasting-device-numbers](design/lasting-device-numbers.md) | A release's first stack needs no overlay, a sleeping app's overlays stay mounted, and a restarted node takes their numbers back. |
 | Saving and waking processes | [links](design/links.md) | Loopback connections are saved beside the images, and made again in pairs. Stands: yes. |
 | Saving and waking processes | [mappings](design/mappings.md) | V8's thousands of mappings come back as one. Stands: yes. |
+| Saving and waking processes | [moving-while-it-runs](design/moving-while-it-runs.md) | A stack that must leave stores and sends its pages while it serves, and the save checks each by its hash. Stands: yes. |
 | Saving and waking processes | [noticing](design/noticing.md) | The monotonic clock skips a sleep; `/data` keeps its device number. Stands: all but the clock. |
 | Saving and waking processes | [outbound](design/outbound.md) | Outbound connections are steered to the node, so that they pass the gate. Stands: yes. |
 | Saving and waking processes | [own-overlays](design/own-overlays.md) | Each awake stack sees read-only files through its own overlays, so that its locks meet no other stack's. |
@@ -215,7 +216,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [fleet-share-boots](bugs/open/fleet-share-boots.md) | C8 | In its one run at full size, `fleet-share`'s sleepers booted or were refused, for a cause that is not known. | open |
-| [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its node has restarted. | partly fixed |
+| [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory can take over 500 ms to wake, since all of it is loaded. | open |

@@ -8,6 +8,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/host"
 	"tidewell/internal/pace"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
@@ -95,6 +96,8 @@ func (s *session) clear(ctx context.Context, c life.Clear) error {
 func (s *session) save(ctx context.Context, save life.Save) error {
 	if save.Hurried { // requests are held in any case, and a stop has time for few tries
 		ctx = capture.WithFreezeTimer(ctx, wait.WithOwnTimeout)
+	} else if save.Unasked {
+		ctx = host.WithPatience(ctx)
 	}
 	err := s.Save(ctx, save.Stop, save.Hurried)
 	if err != nil && (save.Unasked || save.Hurried) && ctx.Err() == nil {
@@ -107,9 +110,15 @@ func (s *session) save(ctx context.Context, save life.Save) error {
 func (s *session) tearDown(sealed bool) error {
 	m, cause := s.manager, context.Cause(s.Context())
 	m.Pace.EndWake(string(s.ID))
+	var state ledger.State
+	endCopy := func() {}
+	if sealed {
+		state = s.State() // now, since the standby may claim it meanwhile
+		endCopy = s.copyBesideTearDown(state)
+	}
 	s.TearDown(func() {
-		if sealed {
-			m.Keeper.AfterSeal(s.ID, s.State())
+		if endCopy(); sealed {
+			m.Keeper.AfterSeal(s.ID, state)
 			m.note(s.ID, func(n *notes) { n.expected = false })
 			return
 		}
