@@ -1,0 +1,11 @@
+# An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot.
+
+Status: open. Rank C.
+
+**Found by** [a tester of maintenance](../../runs/testers-of-maintenance.md), a model.
+
+**How it showed.** The home's replica failed for lack of room, which ended the epoch. With no visitor, the app had no other home two minutes later. A request moves it, with all its rows.
+
+**Cause.** `wouldBoot` leaves an open epoch to its owner while that node is up and votes. The owner's own try fails on its disk.
+
+**Test.** `TestAHomeThatACheckpointFillsIsLeft` has the set-up, and sends the request.
