@@ -28,6 +28,27 @@ No assertion, limit or seed of these changed. See [whole restores](../design/who
 
 Their twins for the whole path are in `test/faults/whole_test.go`.
 
+## Changes since `9a43125f`
+
+A model that wrote none of them read these at `1f5fd7bc`.
+
+| What | Verdict |
+|---|---|
+| `TestAHomeTooShortForTheImagesHandsOverByACleanStop` | The same limit and assertions, and now surely the case that it names. **It lost a case:** a disk that the hand-over's own checkpoint fills. `TestFullDiskOnTheHome` fills the disk under writes, and not so. **Mended** by `TestAHomeThatACheckpointFillsIsLeft`, which showed [a lesser bug](../bugs/open/failed-home-is-not-booted-ahead.md) |
+| `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` | As strict. It repeats only its set-up, at most five times, until the heap is on the disk |
+| `TestOutdatedStacksAreRenewedWithTheirKeys` | As strict, with the servers' new period as short as the apps' |
+| `test/ops`: `archive_losses`, `forks`, `https`; `test/e2e`: `requests` | As strict or stricter: one more release, an owner, a parameter, one more line |
+| `test/known` | Stricter: one script must now pass |
+| `test/harness` | As strict. Nodes rest 1 s after a boot, where they did not rest. So only the simulation and `fleet-share` run the default minute |
+| `host`: `files_test.go`, `visitors_test.go` | As strict. They ask by part, and one gains a renewal |
+| Simulation: planned steps | Wider, with the same checks and seeds. A third of the renewals still stop every part, and half of the runs draft |
+| Simulation: `fork_test.go`, network, nodes, old disks | As strict. Code moved, and a snapshot can be put back twice |
+| `TestRebootsAndDemotions`, `TestOutliving` | Both are new, and their default seeds were then halved for CI's time. That hid no failure: 24 seeds of each pass |
+| `life`'s property test | Stricter: more orders and events, and one more assertion |
+| The chaos checker and its faults | Stricter: three checks and five faults more. The wait for repair has the same two minutes |
+| `bench`: `sweep` | The same |
+| `bench`: `fleet-share` | The measured wakes follow a whole renewal, as before. Awake stacks' servers are no longer stopped in the run, since the nodes' default now lets them wait. So **the series of awake stacks in the renewal is easier,** and does not compare with earlier runs |
+
 ## Changes since `3e58dfab`
 
 The reader is a model that wrote none of them. It read them at `15ba80a5`, and ran nothing.
