@@ -96,26 +96,6 @@ func TestARollingUpgradeFromNodesThatKnowOnlyBuildsLosesNoImage(t *testing.T) {
 	rollOver(t, c, func(got counters, want int) bool { return got == counters{want, want, want} })
 }
 
-func TestANodeIsUpgradedAgainAfterAllHaveGoneBack(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{})
-	first, current := c.Nodes[0], c.Binary
-	c.Eventually("the others hold its deposit", func() bool {
-		first.Stop(c.Context())
-		_, err := os.Stat(filepath.Join(first.Dir, "groups", ".receipt"))
-		if err != nil { // they were too slow
-			c.Restart(first)
-		}
-		return err == nil
-	})
-	for _, n := range c.Nodes {
-		n.Argv[0] = harness.BinaryAt(t, "53947997")
-	}
-	c.Restart(c.Nodes...)
-	first.Argv[0] = current
-	c.Restart(first)
-}
-
 func TestAnAppHasOneHomeOnNodesOfBothLevels(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Binary: harness.BinaryAt(t, "193cba1")})

@@ -124,8 +124,6 @@ func (l *List) askHolders(ctx context.Context, receipt deposit.Receipt, answers 
 			defer mu.Unlock()
 			if err == nil {
 				answers[id] = number == receipt.Number
-			} else if peer.LacksHandler(err) {
-				answers[id] = false // it runs an earlier release again, and so holds none
 			}
 			if spent, proven := receipt.Judge(answers, l.Removed); spent && proven {
 				cancel()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -194,12 +193,6 @@ func (e *RemoteError) Is(target error) bool {
 		return e.Unserved
 	}
 	return slices.Contains(e.Causes, target.Error())
-}
-
-// LacksHandler reports whether a call reached a process that has never served its name. One that was only too busy has not said so.
-func LacksHandler(err error) bool {
-	remote, ok := errors.AsType[*RemoteError](err)
-	return ok && remote.Unserved && strings.HasSuffix(remote.Message, errStarting.Error())
 }
 
 func failure(e *RemoteError) frame {
