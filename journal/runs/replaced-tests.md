@@ -30,7 +30,7 @@ Their twins for the whole path are in `test/faults/whole_test.go`.
 
 ## Changes since `9a43125f`
 
-A model that wrote none of them read these at `1f5fd7bc`.
+A model that wrote none of them read these at `f475e0ff`.
 
 | What | Verdict |
 |---|---|
@@ -47,6 +47,7 @@ A model that wrote none of them read these at `1f5fd7bc`.
 | `life`'s property test | Stricter: more orders and events, and one more assertion |
 | The chaos checker and its faults | Stricter: three checks and five faults more. The wait for repair has the same two minutes |
 | `bench`: `sweep` | The same |
+| `bench`: `fleet-share`'s homes | A sleeper whose replica the cluster has moved is no longer brought back. A run in which one is then not cold is marked unfit |
 | `bench`: `fleet-share` | The measured wakes follow a whole renewal, as before. Awake stacks' servers are no longer stopped in the run, since the nodes' default now lets them wait. So **the series of awake stacks in the renewal is easier,** and does not compare with earlier runs |
 
 ## Changes since `3e58dfab`
