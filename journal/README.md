@@ -198,6 +198,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own. |
 | Tests and measurements | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
 | Tests and measurements | [testers-of-cc730220](runs/testers-of-cc730220.md) | Models who wrote none of the code tried the new rules for sites, deploys and timed work. Most finds were the fixes' own regressions. |
+| Tests and measurements | [testers-of-maintenance](runs/testers-of-maintenance.md) | A model that wrote none of the code read it and tried it on real nodes. No confirmed write was lost; the finds were at the edges of a demotion. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
 | Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
@@ -230,6 +231,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
 | [destroy-deletes-the-bill](bugs/open/destroy-deletes-the-bill.md) | C | A customer who destroys an app, or lets a fork expire, deletes its usage before it is billed. | open |
+| [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
@@ -494,6 +496,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-is-served](bugs/fixed/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | closed |
 | [database-runs-against-frozen-app](bugs/fixed/database-runs-against-frozen-app.md) | B | A database that lets nobody in runs for 0.6 s against a frozen app, which can cost a sleep a session or its image. | closed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
+| [demoted-home-loses-cache](bugs/fixed/demoted-home-loses-cache.md) | B | A sleeping app whose images only its home could run was booted with an empty cache, with no visitor, once that node had lost its votes. | fixed |
 | [destroyed-copy-revives-origin](bugs/fixed/destroyed-copy-revives-origin.md) | B | A destroyed app came back with its oldest data, if the note of its origin had been lost. | fixed |
 | [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
 | [discarded-replica-loses-release](bugs/fixed/discarded-replica-loses-release.md) | B | A removed node that came back could delete the release that its fork was going to need. | fixed |
@@ -770,6 +773,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
+| [fork-forgets-demoted-voter](bugs/fixed/fork-forgets-demoted-voter.md) | C | A fork that was made beside a demoted node had no place for it, and so stayed down after `remove` of a second node. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-branch-name](bugs/fixed/full-branch-name.md) | C | `--ref refs/heads/BRANCH` found only a URL's default branch. | fixed |
