@@ -20,7 +20,7 @@ The first two have one cause: code that asked for a stack's voters, and meant it
 | Tried | Result |
 |---|---|
 | Three nodes, one demoted, with a deploy, a fork and a destruction meanwhile. Then the other two lose power and one stays off; or the home is paused, removed and resumed; or one is wiped; or the demoted one is of `53947997` | Every row was kept. `remove` was all that an operator had to type |
-| The same, with the survivor put back to the disk of an earlier stop while its partner is dead | 503 and never the old rows, in three runs |
+| The same, with the survivor put back to the disk of an earlier stop while its partner is dead | 503 and never the old rows, in four runs. After `remove` of its old ID every row was there |
 | Two rolls of reboots that change the key of five nodes, with forks and deploys, and one node dead for 25 s | The roll waited for it. None of 366 requests failed |
 | 38 renewals of single parts, beside sleeps, deploys, forks, rewinds and restores. The apps had a pool, a connection for each request, or SQLite, and wrote at their stop signal | Every count was right |
 | 41 moves and stops of an app that rewrites and checks its heap, beside each of those verbs, a kill, and a move that is cut short. 14 had one node of `53947997` | The heap and the rows were always whole. The cache was lost only by a kill, a rewind or a restore |
