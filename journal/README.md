@@ -32,7 +32,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
-| Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | An orderly stop deposits its marks with the neighbours, and a voter that is down for five minutes and not replaced becomes a learner. |
+| Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | A voter that is down becomes a learner when another stops in good order, or after five minutes if it is not replaced. Deposits of marks lost writes, and were removed. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
@@ -89,6 +89,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
+| Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
 | Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
@@ -198,6 +199,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own. |
 | Tests and measurements | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
 | Tests and measurements | [testers-of-cc730220](runs/testers-of-cc730220.md) | Models who wrote none of the code tried the new rules for sites, deploys and timed work. Most finds were the fixes' own regressions. |
+| Tests and measurements | [testers-of-maintenance](runs/testers-of-maintenance.md) | A model that wrote none of the code read it and tried it on real nodes. No confirmed write was lost; the finds were at the edges of a demotion. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
 | Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
@@ -230,6 +232,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
 | [destroy-deletes-the-bill](bugs/open/destroy-deletes-the-bill.md) | C | A customer who destroys an app, or lets a fork expire, deletes its usage before it is billed. | open |
+| [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
@@ -246,6 +249,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [old-account-entry-is-active](bugs/open/old-account-entry-is-active.md) | C | If a loss takes an account back to before its suspension, its tokens work again, though its apps stay suspended. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
+| [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
@@ -494,6 +498,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-is-served](bugs/fixed/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | closed |
 | [database-runs-against-frozen-app](bugs/fixed/database-runs-against-frozen-app.md) | B | A database that lets nobody in runs for 0.6 s against a frozen app, which can cost a sleep a session or its image. | closed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
+| [demoted-home-loses-cache](bugs/fixed/demoted-home-loses-cache.md) | B | A sleeping app whose images only its home could run was booted with an empty cache, with no visitor, once that node had lost its votes. | fixed |
 | [destroyed-copy-revives-origin](bugs/fixed/destroyed-copy-revives-origin.md) | B | A destroyed app came back with its oldest data, if the note of its origin had been lost. | fixed |
 | [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
 | [discarded-replica-loses-release](bugs/fixed/discarded-replica-loses-release.md) | B | A removed node that came back could delete the release that its fork was going to need. | fixed |
@@ -770,6 +775,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
+| [fork-forgets-demoted-voter](bugs/fixed/fork-forgets-demoted-voter.md) | C | A fork that was made beside a demoted node had no place for it, and so stayed down after `remove` of a second node. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-branch-name](bugs/fixed/full-branch-name.md) | C | `--ref refs/heads/BRANCH` found only a URL's default branch. | fixed |
