@@ -42,7 +42,14 @@ As built, but before the rule about one stall, in turn with the release on three
 | `53947997` | 249, 281, 254 | 550, 651, 561 | 754, 1,030, 639 | 7, 11, 5 |
 | Now | 149, **285**, 157 | 424, 656, 450 | 519, 1,064, 565 | 1, 7, 1 |
 
-No request was missed. Two pairs are at 0.60 and 0.62 of the release, and one shows no gain, so **the target of 0.6 is not shown.** A node that has just started spends its first second finding out that its disk is capped.
+With that rule, and `--heap-mb 512`:
+
+| | p50 | p90 | Slowest | Over 500 | Next requests over 500 |
+|---|---|---|---|---|---|
+| `53947997` | 615, 648, 442 | 1,223, 1,250, 1,039 | 1,493, 1,487, 1,306 | 21, 24, 16 | 26, 20, 2 |
+| Now | 506, 389, 361 | 843, 872, 810 | 1,148, 1,051, 1,125 | 19, 11, 13 | 14, 6, **15** |
+
+No request was missed. "Now" has all changes since the release. Its medians are 0.60, 1.01 and 0.62 of the release's, and 0.82, 0.60 and 0.82 with the larger heaps, so **the target of 0.6 is missed.** A node that has just started spends its first second finding out that its disk is capped.
 
 **Not built:** windows for a large heap's records on such a disk. With 512 MB one of 64 pages spares a third of the faults, for the bytes of three requests.
 

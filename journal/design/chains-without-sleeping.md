@@ -59,6 +59,24 @@ Six requests at once on new routes, to one stack at a time: 1,206 records. The v
 
 On the other three, the hosts took much more. Node and Python then took 370 to 1,080 ms as built, and 480 to 1,770 with sleeping workers; even their processor time doubled. Nothing here cures that. On the worst, two of Go's wakes were refused.
 
+**In storms,** on the AMD guest with three nodes and one disk. Both sides are `08ae7e1d`, and so have the new skeleton. The one that spins also leaves half of the cores to the process, and always ran second, which may flatter it. The disk's core was not set aside for a node. No request was missed.
+
+    tidelab bench mixed-storm --quick --wakes 92
+    tidelab bench full-storm --quick --stacks 10 --hot-wakes 8 --wakes 20
+
+| ms, three seeds | Sleeping workers | As built |
+|---|---|---|
+| Mixed, 92 wakes: p50 | 96, 85, 90 | **106**, 83, 76 |
+| … p90; slowest | 199, 237, 158; 635, 773, 394 | 169, 189, 141; **676**, 432, 267 |
+| … processor time a wake | 386, 419, 349 | 396, 426, 327 |
+| Full-size, 27 wakes: p50 | 207, 170, 186 | 163, 141, **209** |
+| … p90; slowest | 459, 272, 308; 595, 377, 351 | 299, **303, 324**; 347, 326, **620** |
+| … next requests over 500 | 1, 17, 0 | 0, 0, **3** |
+| … processor time a wake | 906, 950, 1,087 | 929, 864, 934 |
+
+Over 500 ms were 6 wakes of 357 against 3, which is too few to show a gain. Spinning costs no processor time there.
+In the wake of 620 ms another stack streamed 1.5 GB/s, and a fault's read took 500 to 1,100 µs. In that wake and the one of 595, the long queue also made records bring windows, by the rule for a full disk. Keeping that rule to [capped disks](capped-disks.md) is the next thing to try.
+
 ## The roofline
 
 For Node with 1 GB on the second of those machines:
@@ -73,7 +91,7 @@ For Node with 1 GB on the second of those machines:
 | The chain, ms | 107 | 313 | 210 |
 | The wake, with about 60 ms for all else | 170 | 377 | 269 |
 
-The floor's read is the small program's best, and its other rows are estimates. Bandwidth is no way out: 1 GB takes that disk 400 ms, and a fault beside the stream takes 550 µs. A storm adds the queue: see below.
+The floor's read is the small program's best, and its other rows are estimates. Bandwidth is no way out: 1 GB takes that disk 400 ms, and a fault beside the stream takes 550 µs. A storm adds the disk's queue.
 
 ## What failed, and what is left
 
