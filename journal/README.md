@@ -167,6 +167,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [check-on-five-machines](runs/check-on-five-machines.md) | In 27 minutes of faults on separate machines `68dcb90` lost nothing, and missed three deadlines. |
 | Tests and measurements | [cost-of-right-answers](runs/cost-of-right-answers.md) | Storms after the fixes of every known loss and wrong answer, timed in turn with that release. |
 | Tests and measurements | [cost-since-62b2aab3](runs/cost-since-62b2aab3.md) | A wake's median has risen by about 17 ms, and its p99 is within the runs' spread. All 3,312 wakes gave the right answer. |
+| Tests and measurements | [drafts-and-pacing-tested](runs/drafts-and-pacing-tested.md) | Some 230 sleeps, moves, stops, kills and power cuts gave no wrong page and no lost write, and showed one waste of disk. Stands: yes. |
 | Tests and measurements | [earlier-figures](runs/earlier-figures.md) | Measurements of code that has since changed. |
 | Tests and measurements | [earlier-finds](runs/earlier-finds.md) | Of 223 testers' scripts 207 say "right", 13 are outdated by a change that was meant, three are as at `193cba1`, and none shows another regression. |
 | Tests and measurements | [eased-tests](runs/eased-tests.md) | CI now runs the quick scripts of open bugs, and the chaos tests can fail on nine more promises. Several eased tests are still looser than they were. |

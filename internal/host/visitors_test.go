@@ -13,11 +13,16 @@ import (
 func TestVisitorsComeFromTheProxysAddressOnceTheAppTrustsIt(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
+	isOutdated := func() bool {
+		needs := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)
+		require.False(t, needs[app.DB].Outdated || needs[app.Cache].Outdated)
+		return needs[app.Web].Outdated
+	}
 	requireCaller := func(want string, wantOutdated bool) {
 		t.Helper()
-		asleep := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[app.Web].Outdated
+		asleep := isOutdated()
 		require.Equal(t, want, s.eval(`request.socket.remoteAddress.replace("::ffff:", "")`))
-		awake := s.host.Needs(s.spec.ID, s.spec.Sealed, s.spec.Release)[app.Web].Outdated
+		awake := isOutdated()
 		require.Equal(t, []bool{wantOutdated, wantOutdated}, []bool{asleep, awake})
 	}
 	proxy := sandbox.ProxyAddr.String()
