@@ -750,6 +750,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [default-runtime-lists](bugs/fixed/default-runtime-lists.md) | C | The default list of Python's versions had gone, and only the first page of Ruby's was read. | fixed |
 | [deleted-data-keeps-room](bugs/fixed/deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | fixed |
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
+| [deploy-beside-wake-refuses](bugs/fixed/deploy-beside-wake-refuses.md) | C | A deploy that begins during a wake refuses all requests for as long as the waking request lasts. | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
 | [destroy-fails-prepare-reboot](bugs/fixed/destroy-fails-prepare-reboot.md) | C | `prepare-reboot` failed if an app was destroyed while it ran. | fixed |

@@ -56,14 +56,20 @@ func (p *place) IsVacated() bool { return p.reservation != nil }
 func (p *place) Vacate(ctx context.Context) error {
 	a := p.app
 	drain, release := drainLimit, func() {}
-	if current := a.current(); current != nil {
-		drain, release = current.awaitLull(ctx)
-	}
 	if err := context.Cause(ctx); err != nil {
-		release()
 		return err
 	}
 	a.in.mu.Lock()
+	a.endStart() // first, since a version that comes up after all may be given a slow request
+	if current := a.process; current != nil {
+		a.in.mu.Unlock()
+		drain, release = current.awaitLull(ctx)
+		if err := context.Cause(ctx); err != nil {
+			release()
+			return err
+		}
+		a.in.mu.Lock()
+	}
 	old := a.unseat(p.net, drain)
 	p.reservation, p.evicted = a.reserve(), old != nil
 	if old != nil { // for the boot that follows if this is called off

@@ -100,14 +100,7 @@ func (a *appPart) unseat(n *network, drain time.Duration) *process {
 // displace ends whatever the app has: a start, an image or a process, which it
 // returns. The caller holds mu, which displace may let go of for a while.
 func (a *appPart) displace(n *network, drain time.Duration) *process {
-	if s := a.start; a.isAwaited() {
-		reservation := a.reserve() // or those who wait for the start would begin the next before mu is ours again
-		s.cancel(errSuperseded)
-		a.in.mu.Unlock()
-		<-s.done
-		a.in.mu.Lock()
-		a.unreserve(reservation)
-	}
+	a.endStart()
 	if ahead := a.ahead; ahead != nil && !ahead.taken.Swap(true) {
 		a.in.spawn(ahead.discard)
 	}
@@ -117,6 +110,18 @@ func (a *appPart) displace(n *network, drain time.Duration) *process {
 		a.retire(a.process, drain)
 	}
 	return a.process
+}
+
+// endStart calls off a start, which may bring the app up all the same. The caller holds mu, which endStart may let go of for a while.
+func (a *appPart) endStart() {
+	if s := a.start; a.isAwaited() {
+		reservation := a.reserve() // or those who wait for the start would begin the next before mu is ours again
+		s.cancel(errSuperseded)
+		a.in.mu.Unlock()
+		<-s.done
+		a.in.mu.Lock()
+		a.unreserve(reservation)
+	}
 }
 
 // retire stops an old version once it is drained. The caller holds mu.

@@ -114,3 +114,39 @@ func TestASlowRequestThatBeginsDuringADeployKeepsNoOtherWaiting(t *testing.T) {
 	require.NoError(t, <-replaced)
 	require.Equal(t, "green", s.eval("process.env.COLOR"))
 }
+
+func TestASlowRequestThatWakesTheAppAsADeployBeginsKeepsNoOtherWaiting(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.deploy(s.nextRelease("blue"))
+
+	// The app's start is too far on to be called off.
+	web, calledOff := &s.web, make(chan struct{})
+	late := &start{cancel: func(error) { close(calledOff) }, done: make(chan struct{})}
+	s.Instance.mu.Lock()
+	proc := web.process
+	web.vacate(SealedPart{})
+	web.begin(late)
+	s.Instance.mu.Unlock()
+	looked, evicted := make(chan struct{}, 16), make(chan error, 1)
+	s.Instance.spec.CloseIdle = func() { looked <- struct{}{} }
+	go func() {
+		letBoot, err := web.Evict(s.context())
+		letBoot()
+		evicted <- err
+	}()
+	<-calledOff
+	s.Instance.mu.Lock()
+	web.finish(late)
+	web.serve(proc)
+	s.Instance.mu.Unlock()
+	slow, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	close(late.done)
+
+	<-looked
+	require.Same(t, proc, web.current(), "it serves on")
+	require.Equal(t, "blue", s.eval("process.env.COLOR"))
+	require.Equal(t, "blue", s.evalOn(slow, "process.env.COLOR"))
+	require.NoError(t, <-evicted)
+}
