@@ -123,11 +123,11 @@ func TestASlowRequestThatWakesTheAppAsADeployBeginsKeepsNoOtherWaiting(t *testin
 	// The app's start is too far on to be called off.
 	web, calledOff := &s.web, make(chan struct{})
 	late := &start{cancel: func(error) { close(calledOff) }, done: make(chan struct{})}
-	s.Instance.mu.Lock()
+	s.mu.Lock()
 	proc := web.process
 	web.vacate(SealedPart{})
 	web.begin(late)
-	s.Instance.mu.Unlock()
+	s.mu.Unlock()
 	looked, evicted := make(chan struct{}, 16), make(chan error, 1)
 	s.Instance.spec.CloseIdle = func() { looked <- struct{}{} }
 	go func() {
@@ -136,10 +136,10 @@ func TestASlowRequestThatWakesTheAppAsADeployBeginsKeepsNoOtherWaiting(t *testin
 		evicted <- err
 	}()
 	<-calledOff
-	s.Instance.mu.Lock()
+	s.mu.Lock()
 	web.finish(late)
 	web.serve(proc)
-	s.Instance.mu.Unlock()
+	s.mu.Unlock()
 	slow, err := s.Dial(s.context(), app.Web)
 	require.NoError(t, err)
 	close(late.done)

@@ -13,6 +13,7 @@ It called the wake off, which ended well all the same. The waiting request got i
 
 **Wrong guess.** The pacing of writes was new, and was suspected first. The race is older. Whether pacing has made the slow request slower was not measured.
 
-**Not explained.** Two runs on a loaded machine missed the same deadline, mostly for the same stack. It is the one whose volumes are filled. They were not traced to this cause.
+**Not covered.** Two runs on a loaded machine missed the same deadline, mostly for the same stack, whose volumes are filled. Its longest silences there followed power losses of all nodes,
+and ended with boots of PostgreSQL that took 2.4 to 6.1 s. That looks like another cause, and was not traced further.
 
 **Test.** `TestASlowRequestThatWakesTheAppAsADeployBeginsKeepsNoOtherWaiting`.
