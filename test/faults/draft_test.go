@@ -163,3 +163,39 @@ require("http").createServer((req, res) => res.end(heap.every(word => word == ro
 	require.GreaterOrEqual(t, after, before)
 	require.Equal(t, c.Nodes[1], c.Owner("churn"))
 }
+
+func TestAFormerHomeGivesBackTheRoomOfItsDrafts(t *testing.T) {
+	t.Parallel()
+	const heapBytes = 96 << 20 // so that the last round is too large to be copied beside the tear-down
+	c := startSweeping(t, 3)
+	home, to := c.Nodes[0], c.Nodes[1]
+	c.Deploy("churn", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `
+const crypto = require("crypto"), heap = crypto.randomFillSync(new Uint32Array(24 << 20))
+const change = mask => { for (let page = 0; page < 24 << 10; page++) if (page % 16) heap[page << 10] ^= mask }
+let mask = 0
+setInterval(() => { const next = crypto.randomInt(1 << 30); change(mask ^ next); mask = next }, 5)
+require("http").createServer((req, res) => {
+  change(mask); mask = 0
+  res.end(JSON.stringify(crypto.createHash("sha1").update(heap).digest("hex")))
+}).listen(process.env.PORT)`}), "--node", home.Name)
+	var before, after string
+	c.GetPatiently(home, "churn", "/").JSON(t, &before)
+	home.Signal(syscall.SIGTERM)
+	<-home.Exited()
+	c.GetPatiently(to, "churn", "/") // it stays awake there, so no copy comes back
+	c.Restart(home)
+
+	c.Eventually("the former home has the heap only once", func() bool {
+		layers, _ := filepath.Glob(filepath.Join(home.Dir, "images", "churn*", string(app.Web), "*.layer"))
+		var bytes int64
+		for _, layer := range layers {
+			if info, err := os.Stat(layer); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return heapBytes <= bytes && bytes < heapBytes*3/2
+	})
+	c.Tidewell("move", "churn", home.Name)
+	c.GetPatiently(home, "churn", "/").JSON(t, &after)
+	require.Equal(t, before, after)
+}
