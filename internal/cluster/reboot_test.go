@@ -34,7 +34,7 @@ func TestAnOrderlyStopDemotesAVoterThatIsDown(t *testing.T) {
 			requireOnly(nodes, a)
 			dead, n := nodes[2].id(), nodes[0]
 			nodes[2].stop()
-			eventually(t, func(c *assert.CollectT) { require.True(c, n.Members.Lost(dead, 0)) })
+			eventually(t, func(c *assert.CollectT) { require.True(c, n.Members.Lost(dead, 4*n.cfg.ProbeGap)) })
 			n.Repair.DemoteBeforeStop(t.Context())
 			n.switchOff()
 			start(n)

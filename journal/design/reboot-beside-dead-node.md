@@ -72,6 +72,7 @@ A rebooted replica of a pair trusts its partner's word on the members. That hold
 
 ## Wrong guesses
 
+- A stop first demoted a voter as soon as it was listed as down. `TestRestartKeepsTheCacheHoweverLongAFollowerLags` then failed: a follower was paused for 10 s, the home stopped, and the follower's return no longer made a quorum. A stop now spares one that has been listed for under 12 s, which is about 20 s of silence. The table's last column was drawn without that delay.
 - The survivor first refused with any change in its log. A learner that returns before gossip knows of the death leaves exactly one there, as repair begins its promotion. The test on real nodes failed 5 times in 6, and the simulation had excused it.
 - The survivor's new log first leapt in term, as a recovery's does. A `recover` on the learner at the same moment could then have lost an election to it. It now rises by one.
 

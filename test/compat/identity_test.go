@@ -27,7 +27,7 @@ func TestAnOpenDatabaseKeepsItsImageAfterATakeoverOnTheSameMachine(t *testing.T)
 	former := c.Owner(d.name)
 	former.Signal(syscall.SIGSTOP) // it keeps the volume's device
 	defer former.Signal(syscall.SIGCONT)
-	c.Eventually("the node has stopped", func() bool { return c.Live() != former })
+	c.Eventually("the node has stopped", func() bool { return harness.IsPaused(former) })
 	c.GetPatiently(c.Others(former)[0], d.name, "/")
 	for range 2 {
 		d.sleep()

@@ -164,12 +164,15 @@ func (c *Cluster) API(n *dev.Node) *client.Client {
 // Live returns the first node that is running and not paused.
 func (c *Cluster) Live() *dev.Node {
 	c.t.Helper()
-	at := slices.IndexFunc(c.Nodes, func(n *dev.Node) bool {
-		status, _ := os.ReadFile("/proc/" + strconv.Itoa(n.PID) + "/status")
-		return n.Running() && !bytes.Contains(status, []byte("\nState:\tT"))
-	})
+	at := slices.IndexFunc(c.Nodes, func(n *dev.Node) bool { return n.Running() && !IsPaused(n) })
 	require.GreaterOrEqual(c.t, at, 0, "no node is running")
 	return c.Nodes[at]
+}
+
+// IsPaused reports whether a SIGSTOP has taken effect.
+func IsPaused(n *dev.Node) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(n.PID) + "/status")
+	return bytes.Contains(status, []byte("\nState:\tT"))
 }
 
 // Node returns the node with the given name.

@@ -25,6 +25,8 @@ import (
 const (
 	stopDemotions        = 32 // at once
 	stopDemotionPatience = 20 * time.Second
+	// stopDemotionTicks spares a node that is only paused. It may return while this one is away, and is then needed.
+	stopDemotionTicks = 12
 )
 
 // planDemoting returns a job with no reason unless one voter of three has been down for so long, and the others are up.
@@ -42,7 +44,7 @@ func (r *Repairer) planDemoting(members group.Members, after time.Duration) job 
 	return job{why: "demote a silent voter", members: members, change: change{Old: silent[0], KeepsPlace: true}}
 }
 
-// DemoteBeforeStop demotes the voters that are listed as down, for however short a time, since this stop may be for a reboot.
+// DemoteBeforeStop demotes the voters that have been listed as down for some seconds, since this stop may be for a reboot.
 func (r *Repairer) DemoteBeforeStop(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stopDemotionPatience)
 	defer cancel()
@@ -62,7 +64,7 @@ func (r *Repairer) DemoteBeforeStop(ctx context.Context) {
 
 func (r *Repairer) demoteNow(ctx context.Context, id group.ID) error {
 	members, _ := r.Groups.Members(id) // one that cannot be read has no voters
-	j := r.planDemoting(members, 0)
+	j := r.planDemoting(members, r.ticks(stopDemotionTicks))
 	if j.why == "" || !slices.Contains(members.Voters, r.self) {
 		return nil
 	}

@@ -26,7 +26,7 @@ func (s *strike) beside() *strike {
 	return &second
 }
 
-// rebootBesideDead reboots a node in good order once it lists the victim as down.
+// rebootBesideDead reboots a node in good order once it has listed the victim as down for long enough to demote it.
 func (s *strike) rebootBesideDead() error {
 	s.sudden = true
 	err := s.takeDown(history.Kill, func() error {
@@ -34,6 +34,8 @@ func (s *strike) rebootBesideDead() error {
 		if err := s.await("word of the death", s.isListedDown); err != nil {
 			return err
 		}
+		const untilDemotion = 14 * time.Second
+		wait.For(s.ctx, untilDemotion)
 		b := s.beside()
 		defer wait.For(s.ctx, healTime)
 		return b.takeDown(history.Restart, b.beforeReboot(b.victim), b.victim)
