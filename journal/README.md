@@ -833,6 +833,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [paused-logs-are-cut](bugs/fixed/paused-logs-are-cut.md) | C | A long `logs` ended with an error if its reader, such as `less`, paused. | fixed |
+| [pinned-thread-widened](bugs/fixed/pinned-thread-widened.md) | C | A thread that had pinned itself to one processor just before a sleep could wake with all of them. | fixed |
 | [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
 | [pointless-app-shows-no-lag](bugs/fixed/pointless-app-shows-no-lag.md) | C | On a full disk `status` showed no lag for an app whose writes the archive lacked. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
