@@ -58,6 +58,8 @@ Nine machines played 540 wakes, with the rule on in every other 7 s.
 
 55 wakes ran on their standbys, for this reason or another. **Cost:** one read of `/proc/stat` a second, and the next sleep's copy goes the other way.
 
+With the rule always on, [fifteen machines](../runs/fleet-share-on-machines.md) met busier hosts, and 14 of 67 wakes on homes with steal over 1 were still late.
+
 **Left.** A host that becomes busy during the wake, as in one of those three; a standby that is no better; an idle machine, which has no steal to show; and awake stacks, which stay and were up to 433 ms late.
 Waking on both and keeping the first would need two claims, of which the loser has already spent its images. A third copy of the images would give a third choice, for half as much disk again.
 
