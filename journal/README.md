@@ -221,7 +221,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
-| [fleet-share-boots](bugs/open/fleet-share-boots.md) | C8 | In its one run at full size, `fleet-share`'s sleepers booted or were refused, for a cause that is not known. | open |
 | [renewal-in-overlay](bugs/open/renewal-in-overlay.md) | C8 | On one kind of machine, stacks are not renewed when a node's `/usr` is an overlay, and `fleet-share`'s sleepers booted. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
