@@ -112,6 +112,19 @@ No request was refused. The empty cells, and a sixth seed, ended on a full disk 
 
 Two short `failover`s on four cores woke 26 of the dead node's sleepers, with heaps of 8 to 256 MB. None was missed, the slowest took 655 ms, and two took over 500. Those two spent 116 and 230 ms in finding a new home, and 67 and 83 in its claim.
 
+## In a quick storm
+
+`full-storm --quick --wakes 42 --time-limit 35s` ran on a quiet machine, with three seeds in rotating order. The runs marked * met a busy host.
+
+| ms | Before (`9316f832`) | After, without the pauses of streams | After (`2580fc7f`) |
+|---|---|---|---|
+| Wakes: p50 | 140, 173*, 145 | 151, 123, 163 | 137, 207*, 160 |
+| … slowest | 271, 359*, 403 | 268, 279, 357 | 259, 635*, 348 |
+| Next requests: slowest | 164, 279*, 2,117 | 171, 156, 1,970 | **972**, 266*, 1,983 |
+
+**It shows no gain,** with 14 to 28 wakes a run. The pauses may have made seven next requests of one run late. One seed has a next request of 2 s in all three, which was not traced.
+In `failover`, with light heaps, the dead node's sleepers took at most 414, 970* and 761 ms, and its awake stacks 2.1, 7.0* and 1.7 s.
+
 ## Streaming from the standby's disk: not built
 
 In a fleet the standby's disk is idle, and could carry a stack's stream while the home's serves its faults. But the disk is not what limits a stream.

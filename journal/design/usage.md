@@ -26,6 +26,7 @@ The missing 5 ms a sleep are most likely the kill after the seal, which no recor
 An app with ten releases and two busy years first took 136 µs to rank, of which the book's decoding was 3: the releases took 90, and the calendar most of the rest. With a decoder for the few fields, and no calendar for rows before the window, it takes 57 µs (`BenchmarkRankingAnOldApp`).
 
 **An awake request,** through another node than its home, went from 275 allocations in the three nodes to 278, with the request log. Reads and writes stayed at 20.0, and CPU within the noise: 432 to 456 µs before, 421 to 455 after, in four rounds of 20,000.
+Three pairs of `tidelab bench awake` on a quiet machine could not settle the 3%. Pings were no slower. Requests over 32 connections came to 1,250, 1,148 and 1,243 a second against 1,328, 1,261 and 1,255. But the new code always ran first, and pgbench, which it does not touch, lost as much.
 
 **Two wrong guesses.** Standing outside the sequence seemed enough to spare an app that only reads. But a failed append stops the whole replica, so once the reports had used the log's room in hand, a full disk ended the epoch.
 A node with a full disk now makes no report (`TestReportsOfUsageEndNoEpochOnAFullDisk`). Two full disks at the other replicas have not been tried.
