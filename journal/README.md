@@ -179,6 +179,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [fleet-share-on-machines](runs/fleet-share-on-machines.md) | With the true timers, 23 of 300 wakes missed 500 ms, against 20 of 90 before this round's work on the wake. The target is not met, and the tail is the hosts' steal. |
+| Tests and measurements | [full-storm-of-b413d424](runs/full-storm-of-b413d424.md) | No wake of 84 took over 500 ms, against 11 at `53947997`. That is two pairs, and too few for a p99. |
 | Tests and measurements | [full-storm-of-c1282c40](runs/full-storm-of-c1282c40.md) | Late wakes fell from 20 to 7 of 126, and late next requests from 33 to none. The target is still missed, and the first full-size run of `fleet-share` failed. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
@@ -221,7 +222,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
-| [renewal-in-overlay](bugs/open/renewal-in-overlay.md) | C8 | On one kind of machine, stacks are not renewed when a node's `/usr` is an overlay, and `fleet-share`'s sleepers booted. | open |
+| [usr-overlay-gets-no-image](bugs/open/usr-overlay-gets-no-image.md) | C8 | On Linux 6.18, a node whose `/usr` is an overlay saves no images, so every wake is a boot. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |

@@ -121,6 +121,7 @@ func TestUsageAgreesWithTheKernelAndTheClient(t *testing.T) {
 	assert.True(t, least.Seconds() <= awake && awake <= most.Seconds(), "%v s is not between %v and %v", awake, least, most)
 
 	c.Get(c.Nodes[2], "shop", "/?hold=100")
+	c.Eventually("the kernel's counts, which may lag, show it", func() bool { return usageOf(t, c, "shop").PeakMemoryBytes > 100<<20 })
 	from := usageOf(t, c, "shop")
 	memory := kernels[2].memoryBytes()
 	c.Get(c.Nodes[2], "shop", "/?wait=1000")

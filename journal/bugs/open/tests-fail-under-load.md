@@ -108,3 +108,5 @@ At a load of about 100, `TestNothingFailsBetweenOrDuringOrderlyRestarts` failed 
 At a load of about 130, two tests of `test/chaos` [missed `takeover` by more than their runs were starved](../../design/excusing-starvation.md#runs-under-the-rule). That is not traced.
 
 With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` failed in one whole run of seven: none of its 30 requests was refused. It then passed 22 of 22 times, 12 of them beside busy cores. With the heap already in memory when the disk turns slow, as after a collection, it fails in just that way. That is the likely cause, and its set-up now checks for it and starts over. Its assertions are the same.
+
+`TestUsageAgreesWithTheKernelAndTheClient` once found a mean of 86 MB for 134, which is the mean of the app's memory before and after it had taken 100 MB more. By reading, `memory.stat` lagged at the first of its two samples. It now waits until a sample has shown the growth, and keeps its 2%. That failure was not reproduced.
