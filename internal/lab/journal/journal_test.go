@@ -47,3 +47,18 @@ func TestAFixedBugMovesAndItsLinksFollow(t *testing.T) {
 	assert.Contains(t, todo.write[knownIssuesPath], "A wake is slow.")
 	assert.NotContains(t, todo.write[knownIssuesPath], "A row is lost.")
 }
+
+func TestTheReadmeListsOnlyLossesAndWrongAnswers(t *testing.T) {
+	todo, err := plan(fstest.MapFS{
+		"journal/bugs/open/lost.md":  {Data: []byte("# A row is lost.\n\nStatus: open. Rank A1.\n")},
+		"journal/bugs/open/stale.md": {Data: []byte("# A key is stale.\n\nStatus: open. Rank B.\n")},
+		"journal/bugs/open/slow.md":  {Data: []byte("# A wake is slow.\n\nStatus: open. Rank C.\n")},
+	})
+	require.NoError(t, err)
+	for _, title := range []string{"A row is lost.", "A key is stale."} {
+		assert.Contains(t, todo.write[readmePath], title)
+		assert.Contains(t, todo.write[knownIssuesPath], title)
+	}
+	assert.NotContains(t, todo.write[readmePath], "A wake is slow.")
+	assert.NotContains(t, todo.write[readmePath], "No open bug")
+}

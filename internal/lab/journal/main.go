@@ -1,5 +1,5 @@
 // Command journal files each bug's entry by its status, mends the links to those that moved,
-// and writes the journal's index and the known issues that end the README. `make journal` runs it.
+// and writes the journal's index and the lists of known issues. `make journal` runs it.
 package main
 
 import (

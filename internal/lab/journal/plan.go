@@ -11,7 +11,8 @@ import (
 
 const (
 	indexPath       = "journal/README.md"
-	knownIssuesPath = "README.md"
+	readmePath      = "README.md"
+	knownIssuesPath = "docs/known-issues.md"
 )
 
 var (
@@ -35,8 +36,9 @@ func plan(tree fs.FS) (changes, error) {
 	if err != nil {
 		return todo, err
 	}
-	beforeIssues, _, _ := strings.Cut(want[knownIssuesPath], knownIssuesHeading)
-	want[knownIssuesPath] = beforeIssues + knownIssues(bugs)
+	beforeIssues, _, _ := strings.Cut(want[readmePath], worstIssuesHeading)
+	want[readmePath] = beforeIssues + worstIssues(bugs)
+	want[knownIssuesPath] = knownIssues(bugs)
 	if want[indexPath], err = index(tree, bugs); err != nil {
 		return todo, err
 	}
