@@ -50,6 +50,7 @@ type Ask struct {
 	IfRunning bool `cbor:"-"`
 
 	isOffer     bool      // to a standby, which may decline it
+	wasDeclined bool      // by one
 	searchBegan time.Time // by this node's clock, if it searches
 }
 
@@ -129,9 +130,11 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 	if isSite, err := m.servesSite(ctx, ask); isSite {
 		return reply{Answer: m.answerHere(ask.ID)}, err
 	}
-	if got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay); refusalOf(err) == 0 {
+	got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay)
+	if refusalOf(err) == 0 {
 		return got, err
 	}
+	ask.wasDeclined = !errors.Is(err, errNoOffer)
 	return m.wakeHere(ctx, ask, epoch)
 }
 

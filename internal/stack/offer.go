@@ -2,10 +2,13 @@ package stack
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewell/internal/stack/home"
 )
+
+var errNoOffer = declined(errors.New("no offer was made"))
 
 // offer is a wake that is being offered. Requests that come meanwhile go the same way,
 // or this node's claim would race the standby's.
@@ -14,22 +17,22 @@ type offer struct {
 	requests int // guarded by Manager.mu
 }
 
-// offerToStandby has a sleeping stack woken on its standby, if that is clearly quicker. Else it returns errDeclined.
+// offerToStandby has a sleeping stack woken on its standby, if that is clearly quicker. Else it returns a refusal.
 func (m *Manager) offerToStandby(ctx context.Context, ask Ask, epoch uint64, delayHere func() time.Duration) (reply, error) {
 	if !m.Keeper.HasCopied(ask.ID) || m.Active(ask.ID) {
-		return reply{}, errDeclined
+		return reply{}, errNoOffer
 	}
 	current := m.notesOn(ask.ID).offer
 	if current == nil {
 		current = &offer{within: home.Signs{Stake: home.Asleep, Delay: delayHere()}.ToBeat()}
 	}
 	if current.within == 0 {
-		return reply{}, errDeclined
+		return reply{}, errNoOffer
 	}
 	state, _ := m.Peek(ask.ID)
 	standby := m.Keeper.StandbyOf(ask.ID, state.State)
 	if standby == 0 {
-		return reply{}, errDeclined
+		return reply{}, errNoOffer
 	}
 	m.note(ask.ID, func(n *notes) {
 		if n.offer == nil {

@@ -16,6 +16,8 @@ type Wake struct {
 	Epoch uint64    `json:"epoch"`
 	Cause string    `json:"cause"`
 	Began time.Time `json:"began"`
+	// Why says how the epoch came to this node.
+	Why Why `json:"why"`
 	// Claim is how long the activation took to commit. The parts are rebuilt meanwhile.
 	Claim time.Duration `json:"claim_ns"`
 	// Took is the time until the first response's header, a tunnel's opening or a command's start.
@@ -25,8 +27,35 @@ type Wake struct {
 	Parts   map[app.Part]host.PartStatus `json:"parts"`
 }
 
+// Why is how a node came to run a stack.
+type Why string
+
+// The ways.
+const (
+	AtHome Why = "home"
+	// NoBetter means that the home expected a delay, and the standby declined the offer.
+	NoBetter   Why = "home, standby no better"
+	Offered    Why = "offered"
+	HandedOver Why = "handed over"
+	TakenOver  Why = "takeover"
+)
+
+func (s *session) why() Why {
+	switch ask, owner := s.firstAsk, s.Before.Owner; {
+	case ask.isOffer:
+		return Offered
+	case ask.wasDeclined:
+		return NoBetter
+	case owner == s.manager.self || owner == 0:
+		return AtHome
+	case ask.HandedOver:
+		return HandedOver
+	}
+	return TakenOver
+}
+
 func (s *session) trace(instance Instance) Wake {
-	wake := Wake{ID: s.ID, Cause: s.cause, Began: s.Began, Parts: instance.Parts()}
+	wake := Wake{ID: s.ID, Cause: s.cause, Began: s.Began, Why: s.why(), Parts: instance.Parts()}
 	wake.Epoch, wake.Claim = s.Claimed()
 	return wake
 }

@@ -8,13 +8,15 @@ It also leaves out awake neighbours, HTTPS, five minutes of idling, and renewals
 | Choice | Why | Considered |
 |---|---|---|
 | A client on each machine | Only there can it see that a stack has no process and no cached page. It also checks the replicas that it holds of other machines' sleepers | One client and `tidelab evict`: nobody learns whether a stack was cold |
-| Machines wait for each other. Each publishes when it came to each point, and all go on 3 s after the last | A round starts when all is cold, however slow the disks. Nothing needs tuning beforehand | A timetable, as in `tidelab fleet run`, which must outlast faults. Its times had to be found by rehearsal, and it went on after 333 sleeps that were not cold |
+| Machines wait for each other. Each publishes when it came to each point, and all go on 6 s after the last | A round starts when all is cold, however slow the disks. Nothing needs tuning beforehand | A timetable, as in `tidelab fleet run`, which must outlast faults. Its times had to be found by rehearsal, and it went on after 333 sleeps that were not cold |
 | Nodes take turns to be hot, and to round 1.5 page loads up | Exactly a tenth and 30% over the fleet, with no shared draw | Rounding on each machine, as `storm` does: 2 of 5 is 40% |
 | A real renewal: libc grows by a few bytes in the node's own overlay of `/usr` | The product decides how it renews, so a better way shows here. A wake has the tag only if its app has a new boot | `restart` and `sleep`, which take another path. A preloaded library, which a static Go app does not map |
 | A wildcard certificate, whose key follows from the token | The manual advises one for many apps, and machines need exchange nothing | An ACME issuer for all machines. It adds round trips that `far` counts, and this scenario does not |
 | A sleeper that is not cold is woken, and is a miss | Every scheduled wake counts, and one hitch must not end a run of 30 machines | Ending the run; leaving the wake out |
 | A sleeper that woke on its standby is moved back | Each node keeps its five. One whose replica the cluster has moved away stays where it is, and its new machine checks that it is cold | Counting that as a miss, as the first run on separate machines did: the product had done nothing wrong |
 | The verdict needs the planned count, the default flags and separate machines | A lost file, or one given twice, would otherwise pass | |
+| After its next requests, the client asks the replicas which of them ran a wake. Each machine saves its counters, five times a second, and the report joins the two | A wake pays nothing for it, and any policy can be replayed over the real steal | The node's name in `Server-Timing`, which every visitor can read |
+| Two to eight rounds have a verdict | Two rounds follow a boot, so fewer are harder, and more machines end sooner | |
 | The extra round pauses a node | It needs no tool outside the client | A partition. A paused node's kernel still accepts connections, so this is not quite one |
 
 ## What the scenario adds of its own

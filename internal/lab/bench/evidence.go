@@ -15,8 +15,9 @@ import (
 	"tidewell/internal/lab/report"
 )
 
-// These keep a run's log lines under 1 MB.
+// These keep a run's evidence under 2 MB, and a fifth of that when packed.
 const (
+	mostExplained    = 2000 // slow requests, besides the wakes
 	mostLogLines     = 2000
 	mostLogLineBytes = 400
 )
@@ -35,6 +36,18 @@ func (r *run) keepEvidence(recorder *machine.Recorder) {
 	var spans []report.Span
 	for _, s := range slices.Concat(r.report.Slow(r.report.Headline), r.report.Slow("")) {
 		s.Machine, spans = recorder.Describe(s.Span().From, s.Span().To), append(spans, s.Surroundings())
+	}
+	for i, s := range r.report.Slow("") {
+		if i >= mostExplained && s.PhasesMS == nil {
+			s.Machine, s.Traces, s.Detail = "", nil, ""
+		}
+	}
+	if r.isFleetShare() {
+		timeline := report.Timeline{Timeline: recorder.Timeline()}
+		for _, n := range r.own.Nodes {
+			timeline.Nodes = append(timeline.Nodes, n.Name)
+		}
+		r.report.Timelines = append(r.report.Timelines, timeline)
 	}
 	var lines []report.LogLine
 	for _, dir := range r.local {

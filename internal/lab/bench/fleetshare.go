@@ -19,6 +19,8 @@ import (
 const (
 	shareHotPercent = 10 // of the nodes, rounded up
 	hotWindowShare  = 3  // a hot node's wakes come in a third of the window
+	// Two of the standardRounds follow a boot, so fewer are harder.
+	standardRounds, bootedRounds = 8, 2
 	// newStackIdle gives a new stack its 75 s before the first sleep, where the timer is shorter than that.
 	newStackIdle = 15 * time.Second
 )
@@ -67,13 +69,16 @@ func (c *Config) validateFleetShare() error {
 func (c *Config) shortenedBy() (flags []string) {
 	for flag, values := range map[string][2]any{
 		"heap-mb": {c.HeapMB, 1024}, "db-mb": {c.DBMB, 200}, "cache-mb": {c.CacheMB, 100}, "lighter": {c.Lighter, 16},
-		"stacks": {c.Stacks, 5}, "awake": {c.Awake, 7}, "registered": {c.Registered, 120}, "rounds": {c.Rounds, 8}, "rate": {c.Rate, 4.0},
+		"stacks": {c.Stacks, 5}, "awake": {c.Awake, 7}, "registered": {c.Registered, 120}, "rate": {c.Rate, 4.0},
 		"idle": {c.Idle, 5 * time.Minute}, "window": {c.Window, time.Minute}, "follow": {c.Follow, 10 * time.Second},
 		"runtimes": {strings.Join(c.Runtimes, ","), "node,python,go"}, "node-flag": {strings.Join(c.NodeFlags, ","), ""},
 	} {
 		if values[0] != values[1] {
 			flags = append(flags, fmt.Sprintf("--%s=%v", flag, values[0]))
 		}
+	}
+	if c.Rounds < bootedRounds || c.Rounds > standardRounds {
+		flags = append(flags, fmt.Sprint("--rounds=", c.Rounds))
 	}
 	slices.Sort(flags)
 	return flags
@@ -131,11 +136,15 @@ func (f *shareRun) noteTerms(began time.Time) {
 	if terms.Shortened = f.shortenedBy(); !f.onSeparateMachines() {
 		terms.Unfit = append(terms.Unfit, "on one machine")
 	}
+	if f.Rounds >= bootedRounds && f.Rounds < standardRounds {
+		terms.Harder = []string{fmt.Sprintf("%d of %d rounds follow a boot, and not %[1]d of %[3]d", bootedRounds, f.Rounds, standardRounds)}
+	}
 	f.report.AddNote(fmt.Sprintf("each node has %d sleepers, %d awake stacks at %v requests/s and %d registered apps, all in its costs; HTTPS with a wildcard certificate",
 		f.Stacks, f.Awake, f.Rate, f.Registered))
 	if len(f.Machines) > 0 {
-		f.report.AddFigure("each machine: disk read", "MB/s", facts.ReadMBs)
-		f.report.AddFigure("each machine: 4 KiB read", "µs", float64(facts.PageRead.Microseconds()))
+		f.report.AddFigure(report.DiskRead, "MB/s", facts.ReadMBs)
+		f.report.AddFigure(report.PageRead, "µs", float64(facts.PageRead.Microseconds()))
+		f.report.AddFigure(report.RoundTrip, "µs", float64(facts.NetworkTrip.Microseconds()))
 		f.report.AddFigure("each machine: sync", "µs", float64(facts.PageSync.Microseconds()))
 	}
 }
@@ -191,8 +200,9 @@ func (f *shareRun) register(ctx context.Context, code *client.Code) error {
 // shareArrival is one sleeper's part in a round.
 type shareArrival struct {
 	arrival
-	hot  bool
-	tags []string
+	round int
+	hot   bool
+	tags  []string
 }
 
 // planRound needs no word from other machines: nodes take turns to be hot, and to round their share of page loads up.
@@ -211,7 +221,7 @@ func (f *shareRun) planRound(round int) (plan []shareArrival) {
 			if order[i] < pageLoads {
 				a.requests = pageLoadRequests
 			}
-			plan = append(plan, shareArrival{arrival: a, hot: hot})
+			plan = append(plan, shareArrival{arrival: a, round: round, hot: hot})
 		}
 	}
 	return plan
@@ -339,5 +349,7 @@ func (f *shareRun) wakeSleeper(ctx context.Context, a shareArrival, how request,
 	if sameBoot := a.expectRenewal(false); !sameBoot || sample.Miss != "" { // a renewal that spared the app is none
 		sample.Tags = append(sample.Tags, a.tags...)
 	}
+	sample.Way = &report.Way{Round: a.round, Entry: f.nodeAt(sample.Entry), Home: a.home, Replicas: a.replicas}
+	defer f.askWay(ctx, a.stack, sample)
 	return f.recordAndFollow(ctx, a.arrival, how, series, sample, a.hot)
 }

@@ -27,9 +27,16 @@ func TestOnlyTheDefaultsAreTheWholeFleetShare(t *testing.T) {
 	config, err := parseFleetShare()
 	require.NoError(t, err)
 	require.Empty(t, config.shortenedBy())
-	config, err = parseFleetShare("--rounds=3", "--idle=30s")
+	config, err = parseFleetShare("--rounds=9", "--idle=30s")
 	require.NoError(t, err)
-	require.Equal(t, []string{"--idle=30s", "--rounds=3"}, config.shortenedBy())
+	require.Equal(t, []string{"--idle=30s", "--rounds=9"}, config.shortenedBy())
+	config, err = parseFleetShare("--rounds=5")
+	require.NoError(t, err)
+	f := &shareRun{run: newRun(config, &report.Report{}, nil)}
+	f.cluster = &cluster{}
+	f.noteTerms(time.Now())
+	require.Empty(t, f.report.Terms.Shortened)
+	require.Equal(t, []string{"2 of 5 rounds follow a boot, and not 2 of 8"}, f.report.Terms.Harder)
 }
 
 func TestFleetShareRefusesMachinesThatCouldNotMeet(t *testing.T) {
@@ -50,7 +57,7 @@ func TestFleetShareRefusesMachinesThatCouldNotMeet(t *testing.T) {
 func TestMachinesThatPlanAloneMakeTheFleetsLoad(t *testing.T) {
 	config, err := parseFleetShare()
 	require.NoError(t, err)
-	for machines, wantHot := range map[int]int{3: 1, 11: 2, 30: 3} {
+	for machines, wantHot := range map[int]int{3: 1, 11: 2, 30: 3, 48: 5} {
 		nodes, pageLoads, hotTurns := make([]client.Node, machines), 0, map[int]bool{}
 		for round := range config.Rounds {
 			hot, latest := map[int]bool{}, time.Duration(0)

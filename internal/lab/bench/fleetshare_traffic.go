@@ -13,7 +13,6 @@ import (
 const (
 	awakePrefix = "busy-"
 
-	awakeSeries   = report.FleetShare + ": awake stacks"
 	betweenSeries = "awake stacks between rounds, the slow only"
 )
 
@@ -66,7 +65,7 @@ func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, due time.T
 	switch sample.PhasesMS = nil; {
 	case ctx.Err() != nil:
 	case f.traffic.timed.Load().Has(how.due):
-		f.record(awakeSeries, s, sample)
+		f.record(report.AwakeStacks, s, sample)
 	case sample.IsSlow():
 		f.record(otherSeries, s, sample)
 	}

@@ -15,8 +15,8 @@ import (
 
 const (
 	meetingPoll = 500 * time.Millisecond
-	// meetingLead lets every machine learn that the last one has arrived.
-	meetingLead = 3 * time.Second
+	// meetingLead lets every machine learn that the last one has arrived, also if one question gets no answer within meetingTry.
+	meetingLead, meetingTry = 6 * time.Second, 2 * time.Second
 	// meetingPatience is how long a machine may fail to answer. One that answers may take as long as it likes.
 	meetingPatience = 2 * time.Minute
 )
@@ -82,7 +82,7 @@ func (m *meeting) meet(ctx context.Context) (time.Time, error) {
 }
 
 func askArrivals(ctx context.Context, addr string) (arrived []time.Time, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, meetingTry)
 	defer cancel()
 	resp, err := send(ctx, keptConnections, addr, addr, realapp.Request{Path: "/"})
 	if err == nil {

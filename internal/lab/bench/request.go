@@ -157,7 +157,7 @@ func (r *run) visitOnce(ctx context.Context, s *stack, v visit, how request) rep
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	resp, err := r.sendUntilAdmitted(ctx, s, v, how)
-	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name + ", " + v.Route}
+	sample := report.Sample{WaitMS: milliseconds(resp.finished.Sub(how.due)), At: how.due, What: s.name + ", " + v.Route, Entry: resp.entry}
 	if sample.IsSlow() {
 		sample.Traces = []string{resp.trace(sample.WaitMS)}
 	}

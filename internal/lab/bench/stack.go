@@ -34,6 +34,7 @@ type stack struct {
 	spec
 	name, host  string
 	id          app.ID
+	replicas    []string
 	data        reference.Data
 	dice        dice               // draw its requests
 	real        *realapp.App       // nil for a reference stack

@@ -21,18 +21,20 @@ type Recorder struct {
 }
 
 type reading struct {
-	at time.Time
+	at   time.Time
+	late time.Duration // after its timer
 	Totals
 	cpuWait, diskWait, memoryWait time.Duration // for which some task has waited, if the kernel says
 }
 
 // Run records the machine and the disk that holds dir, until ctx ends.
 func (r *Recorder) Run(ctx context.Context, dir string) {
-	for ok := true; ok; ok = wait.For(ctx, recordGap) {
-		now := reading{time.Now(), ReadTotals(dir), stalled("cpu"), stalled("io"), stalled("memory")}
+	for ok, due := true, time.Now(); ok; ok = wait.For(ctx, recordGap) {
+		now := reading{time.Now(), time.Since(due), ReadTotals(dir), stalled("cpu"), stalled("io"), stalled("memory")}
 		r.mu.Lock()
 		r.readings = append(r.readings, now)
 		r.mu.Unlock()
+		due = time.Now().Add(recordGap)
 	}
 }
 

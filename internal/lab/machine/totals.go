@@ -12,19 +12,24 @@ const sectorBytes = 512
 
 // Totals are what everybody on this machine has done since its boot. One that cannot be read is 0.
 type Totals struct {
-	Busy, Steal time.Duration // Steal is how long its processors have waited for the host's
-	DiskBytes   int64         // read and written
+	Busy, Steal  time.Duration // Steal is how long its processors have waited for the host's
+	IOWait       time.Duration // how long they have idled while a task waited for a disk
+	DiskBytes    int64         // read and written
+	DiskBusy     time.Duration
+	NetworkBytes int64 // both ways, on the busiest interface besides the loopback
 }
 
 // ReadTotals looks at the disk that holds dir.
 func ReadTotals(dir string) (t Totals) {
-	t.Busy, t.Steal, _ = processorTotals()
+	t, _ = processorTotals()
+	t.NetworkBytes = networkBytes()
 	var st unix.Stat_t
 	if devices, err := blockdevice.NewDefaultFS(); err == nil && unix.Stat(dir, &st) == nil {
 		disks, _ := devices.ProcDiskstats()
 		for _, disk := range disks {
 			if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) == st.Dev {
 				t.DiskBytes = int64(disk.ReadSectors+disk.WriteSectors) * sectorBytes
+				t.DiskBusy = time.Duration(disk.IOsTotalTicks) * time.Millisecond
 			}
 		}
 	}
@@ -32,17 +37,35 @@ func ReadTotals(dir string) (t Totals) {
 }
 
 // Minus returns how t has grown since before.
-func (t Totals) Minus(before Totals) Totals {
-	return Totals{t.Busy - before.Busy, t.Steal - before.Steal, t.DiskBytes - before.DiskBytes}
+func (t Totals) Minus(before Totals) Totals { return t.add(before, -1) }
+
+// Plus returns the sum.
+func (t Totals) Plus(other Totals) Totals { return t.add(other, 1) }
+
+func (t Totals) add(o Totals, times int64) Totals {
+	n := time.Duration(times)
+	return Totals{t.Busy + n*o.Busy, t.Steal + n*o.Steal, t.IOWait + n*o.IOWait, t.DiskBytes + times*o.DiskBytes, t.DiskBusy + n*o.DiskBusy, t.NetworkBytes + times*o.NetworkBytes}
 }
 
-func processorTotals() (busy, steal time.Duration, err error) {
+func processorTotals() (Totals, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0, err
+		return Totals{}, err
 	}
 	stat, err := fs.Stat()
-	cpu := stat.CPUTotal
-	seconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
-	return time.Duration(seconds * float64(time.Second)), time.Duration(cpu.Steal * float64(time.Second)), err
+	cpu, of := stat.CPUTotal, func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+	return Totals{Busy: of(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ), Steal: of(cpu.Steal), IOWait: of(cpu.Iowait)}, err
+}
+
+// networkBytes adds no interfaces up, since a tunnel's bytes pass two.
+func networkBytes() (most int64) {
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		interfaces, _ := fs.NetDev()
+		for name, counts := range interfaces {
+			if name != "lo" {
+				most = max(most, int64(counts.RxBytes+counts.TxBytes))
+			}
+		}
+	}
+	return most
 }

@@ -76,6 +76,9 @@ func (r *Report) Print(w io.Writer) {
 		series.printRows(table)
 	}
 	_ = table.Flush()
+	for _, series := range r.Series {
+		r.printWhere(w, series)
+	}
 	r.printWorst(w)
 	for _, series := range r.Series {
 		if series.Name == r.Headline && series.Name == FleetShare {

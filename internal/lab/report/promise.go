@@ -30,6 +30,8 @@ type Terms struct {
 	Planned map[string]int `json:"planned,omitempty"`
 	// Shortened lists the flags that made a run less than the scenario.
 	Shortened []string `json:"shortened,omitempty"`
+	// Harder says how a run that keeps the scenario's rules asks more than its standard form.
+	Harder []string `json:"harder,omitempty"`
 	// Unfit has other reasons to give no verdict.
 	Unfit []string `json:"unfit,omitempty"`
 }
@@ -42,7 +44,7 @@ func (t *Terms) add(other Terms) {
 		t.Planned[run] = wakes
 	}
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(append(a, b...)))) }
-	t.Shortened, t.Unfit = union(t.Shortened, other.Shortened), union(t.Unfit, other.Unfit)
+	t.Shortened, t.Harder, t.Unfit = union(t.Shortened, other.Shortened), union(t.Harder, other.Harder), union(t.Unfit, other.Unfit)
 }
 
 func countLate(samples []Sample) (late int) {
@@ -73,6 +75,9 @@ func (r *Report) printPromise(w io.Writer, wakes []Sample) {
 			fmt.Fprintf(w, "  %s: %s\n", tag, tally(some))
 		}
 	}
+	for _, how := range r.Terms.Harder {
+		fmt.Fprintf(w, "  harder than the standard form: %s\n", how)
+	}
 	name := FleetShare
 	if len(r.Terms.Shortened) > 0 {
 		name += ", shortened (" + strings.Join(r.Terms.Shortened, " ") + ")"
@@ -99,6 +104,8 @@ func (r *Report) judge(wakes []Sample) string {
 	}
 	allowed := len(wakes) * allowedLate / judgedWakes
 	switch {
+	case len(unfit) > 0 && len(wakes) >= judgedWakes:
+		return fmt.Sprintf("at most %d may miss, but no verdict: %s", allowed, strings.Join(unfit, "; "))
 	case len(unfit) > 0:
 		return "no verdict: " + strings.Join(unfit, "; ")
 	case countLate(wakes) > allowed:

@@ -55,6 +55,9 @@ type Sample struct {
 	// A slow sample has the trace of each of its slow requests, and what the client's machine did meanwhile.
 	Traces  []string `json:"traces,omitempty"`
 	Machine string   `json:"machine,omitempty"`
+	// Entry is the address that the request went to. Only the wakes of fleet-share have a Way.
+	Entry string `json:"-"`
+	Way   *Way   `json:"way,omitempty"`
 }
 
 // countedMS is the wait, which is endless for a miss.
@@ -80,15 +83,16 @@ type Figure struct {
 
 // Report is the result of one run, or of several pooled. Its Add methods are safe for concurrent use.
 type Report struct {
-	Version  int           `json:"version"`
-	Machine  machine.Facts `json:"machine"`
-	Notes    []string      `json:"notes"`           // the conditions of the run
-	Headline string        `json:"headline"`        // the name of a series
-	Score    string        `json:"score,omitempty"` // the name of a figure that matters more, or the start of several
-	Series   []*Series     `json:"series"`
-	Figures  []*Figure     `json:"figures"`
-	Logs     []LogLine     `json:"logs,omitempty"` // the nodes', around slow samples
-	Terms    Terms         `json:"terms,omitzero"`
+	Version   int           `json:"version"`
+	Machine   machine.Facts `json:"machine"`
+	Notes     []string      `json:"notes"`           // the conditions of the run
+	Headline  string        `json:"headline"`        // the name of a series
+	Score     string        `json:"score,omitempty"` // the name of a figure that matters more, or the start of several
+	Series    []*Series     `json:"series"`
+	Figures   []*Figure     `json:"figures"`
+	Logs      []LogLine     `json:"logs,omitempty"` // the nodes', around slow samples
+	Terms     Terms         `json:"terms,omitzero"`
+	Timelines []Timeline    `json:"timelines,omitempty"`
 
 	mu sync.Mutex
 }
@@ -190,6 +194,7 @@ func (r *Report) Add(other *Report) {
 	defer other.mu.Unlock()
 	r.Machine, r.Headline, r.Score = other.Machine, other.Headline, other.Score
 	r.Logs = append(r.Logs, other.Logs...)
+	r.Timelines = append(r.Timelines, other.Timelines...)
 	r.Terms.add(other.Terms)
 	for _, note := range other.Notes {
 		r.AddNote(note)
