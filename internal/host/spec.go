@@ -33,6 +33,8 @@ type Spec struct {
 	Sealed Sealed
 	// Likely lists the parts to rebuild at once, before anything asks for them.
 	Likely []app.Part
+	// IsWanted reports whether anything has asked for the stack yet. Nil means that it has.
+	IsWanted func() bool
 	// NewDatabase says that the database's volume was empty. It only decides how fast a boot makes the cluster.
 	NewDatabase bool
 	// DurableCache is what RecordCache last recorded.

@@ -111,6 +111,9 @@ func (r *rebuild) run(ctx context.Context, program program, sealed SealedPart) e
 		if !app.Within(path, sandbox.DataDir) && !app.Within(path, program.folders.Persist...) {
 			return nil
 		}
+		if in.spec.IsWanted != nil && !in.spec.IsWanted() {
+			release() // nor for a request that may never come
+		}
 		volumeFailed.Store(r.attached() != nil)
 		if path == sandbox.DataDir && program.isOfApp() && limit == nil {
 			limit = p.unlimit() // nameless files are made again there, and had their room

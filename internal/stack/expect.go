@@ -7,12 +7,15 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
-	"tidewell/internal/engine/image"
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/home"
 )
 
-const expectCall = "stack.expect"
+const (
+	expectCall = "stack.expect"
+	// expectFor is how long a head start waits for its request: the end of a handshake on a poor network.
+	expectFor = time.Second
+)
 
 // Expect tells a node that a request for the stack is probably on its way.
 func Expect(ctx context.Context, peers *peer.Transport, node peer.ID, id app.ID) error {
@@ -20,23 +23,31 @@ func Expect(ctx context.Context, peers *peer.Transport, node peer.ID, id app.ID)
 	return err
 }
 
-// serveExpect reads what a wake here would read first. Nothing runs and nothing is spent. It does so once
-// in each sleep, so that health checks and scanners, which wake nothing, cost a sleeping stack next to nothing.
-func (m *Manager) serveExpect(_ context.Context, _ peer.ID, id app.ID) (none struct{}, err error) {
-	if m.Active(id) || m.notesOn(id).expected || (home.Signs{Stake: home.Asleep, Delay: m.Pace.WakeDelay()}).ToBeat() > 0 {
+// serveExpect gives a wake here its head start. It does so once in each sleep, so that
+// health checks and scanners, which wake nothing, cost a sleeping stack little.
+func (m *Manager) serveExpect(_ context.Context, from peer.ID, id app.ID) (none struct{}, err error) {
+	if m.Active(id) {
 		return none, nil
 	}
 	state, err := m.Peek(id)
-	if err != nil || state.Owner != m.self || !state.SleepsInImages() {
+	switch {
+	case err != nil || !state.SleepsInImages() || state.Suspended != 0:
 		return none, err
+	case state.Owner != m.self && state.Owner == from:
+		return none, m.expectClaim(id)
+	case state.Owner != m.self || m.notesOn(id).expected || (home.Signs{Stake: home.Asleep, Delay: m.Pace.WakeDelay()}).ToBeat() > 0:
+		return none, nil
 	}
-	m.note(id, func(n *notes) { n.expected = true })
-	for _, part := range epoch.LikelyParts(app.Web, state.State) {
-		go m.Runner.Expect(id, part, state.Sealed)
-	}
+	bid := epoch.Bid{Before: state.State, Likely: epoch.LikelyParts(app.Web, state.State)}
+	m.ifAtRest(id, func() { m.beginHeadStart(id, bid) })
+	return none, nil
+}
+
+// expectClaim loads the log, which the owner is about to write to.
+func (m *Manager) expectClaim(id app.ID) error {
 	log, err := m.Groups.Open(directory.GroupID(id))
 	if err == nil {
-		time.AfterFunc(image.ExpectFor, log.Close)
+		time.AfterFunc(expectFor, log.Close)
 	}
-	return none, err
+	return err
 }

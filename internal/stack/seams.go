@@ -24,7 +24,6 @@ type Runner interface {
 	standby.Images
 	Start(host.Spec) (Instance, error)
 	Mount(store *volume.Store, log volume.Log, opts volume.MountOptions) (Mount, error)
-	Expect(app.ID, app.Part, host.Sealed)
 	Remove(app.ID) error
 }
 

@@ -70,19 +70,25 @@ func (p *spell) end(cause error) {
 	*p = spell{}
 }
 
+func (m *Manager) newSession(id app.ID, bid epoch.Bid) *session {
+	s := &session{manager: m, done: make(chan struct{})}
+	ctx, cancel := context.WithCancelCause(m.ctx)
+	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, id, bid), cancel
+	return s
+}
+
 // openSession needs mu.
 func (r *resident) openSession(claim life.Claim) *session {
 	m, v := r.manager, r.visitors[claim.Visit]
-	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, firstAsk: &v.ask, handedOver: v.ask.HandedOver, done: make(chan struct{})}
-	bid := epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)}
-	s.firstNonce, bid.Nonce = m.withdrawn.nextNonce(r.id, m.self, bid.Before.Revision)
-	ctx, cancel := context.WithCancelCause(m.ctx)
-	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, r.id, bid), cancel
+	s := m.sessionFor(r.id, epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)})
+	s.resident, s.number, s.cause, s.firstAsk, s.handedOver = r, claim.Task, v.ask.Cause, &v.ask, v.ask.HandedOver
+	s.firstNonce, s.Nonce = m.withdrawn.nextNonce(r.id, m.self, s.Before.Revision)
+	s.Began = time.Now()
 	v.session = s
 	m.background.Add(1)
 	m.countAwake(1)
 	s.run(claim.Task, s.claim)
-	context.AfterFunc(ctx, func() { s.end(context.Cause(ctx)) }) // if the manager has closed
+	context.AfterFunc(s.Context(), func() { s.end(context.Cause(s.Context())) }) // if the manager has closed
 	return s
 }
 

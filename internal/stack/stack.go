@@ -18,6 +18,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/app"
@@ -105,6 +106,7 @@ type Manager struct {
 	reading     singleflight.Group            // see awaitReadable
 	withdrawn   withdrawals
 	restRoom    restRoom
+	headStarts  *semaphore.Weighted
 	lastID      atomic.Uint64 // of visits and orders
 	closing     atomic.Bool
 	rebooting   atomic.Bool               // see ExpectReboot
@@ -123,6 +125,7 @@ type Manager struct {
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), startedAt: time.Now(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
 	m.arrivals, _ = lru.New[uint64, time.Time](maxArrivals) // it fails only for a size below one
+	m.headStarts = semaphore.NewWeighted(mostHeadStarts)
 	m.restRoom = newRestRoom(m.Pace.MemoryBytes())
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -173,6 +176,7 @@ func (m *Manager) Kill(id app.ID) {
 		s.end(ErrUnknown)
 		<-s.done
 	}
+	m.dropHeadStart(id)
 }
 
 // Peek returns what this replica last knew, without loading the stack's log. Of a claim

@@ -21,6 +21,7 @@ func (s *session) claim() error {
 	m := s.manager
 	ctx, cancel := context.WithTimeout(s.Context(), claimTimeout)
 	defer cancel()
+	m.dropHeadStart(s.ID)
 	if standby := m.Keeper.StandbyOf(s.ID, s.Before); standby != 0 && len(s.Likely) > 0 {
 		defer m.onceClaimOutpaced(ctx, s.Began, standby, cancel)()
 	}

@@ -90,14 +90,7 @@ type Piece struct {
 }
 
 // ReadHot reads one piece of the working set; see HotPages. Release it afterwards.
-func (img *Image) ReadHot(ctx context.Context, class pace.Class, index int) (Piece, error) {
-	if piece, ok := img.early.take(index); ok {
-		return piece, nil
-	}
-	return img.readPiece(ctx, class, index)
-}
-
-func (img *Image) readPiece(ctx context.Context, class pace.Class, index int) (piece Piece, err error) {
+func (img *Image) ReadHot(ctx context.Context, class pace.Class, index int) (piece Piece, err error) {
 	piece = Piece{image: img, ids: img.hot.pieces[index], class: class}
 	if img.hot.places == nil {
 		piece.stored, err = img.readS2(ctx, class, index)

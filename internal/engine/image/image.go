@@ -49,7 +49,6 @@ type Image struct {
 	layers      []*os.File // in the order of placement.layers
 	hot         hotSet
 	given       givenPages
-	early       early
 	bytesRead   atomic.Int64
 	healed      atomic.Int64
 	besideTurns *semaphore.Weighted // see LoadBeside
@@ -58,9 +57,6 @@ type Image struct {
 // Open checks the manifest against ref, and that every file is there in full.
 // Blocks are checked as they are read.
 func Open(dir string, ref Ref, opts Options) (*Image, error) {
-	if img := takeExpected(dir, ref, opts); img != nil {
-		return img, nil
-	}
 	img := &Image{ref: ref, opts: opts}
 	if err := img.open(dir); err != nil {
 		img.Close()
@@ -115,7 +111,6 @@ func (img *Image) Healed() int64 { return img.healed.Load() }
 
 // Close releases the files. No read may be running.
 func (img *Image) Close() {
-	img.early.release()
 	img.folder.close()
 	for _, f := range img.files() {
 		f.Close()

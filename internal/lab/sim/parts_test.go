@@ -80,7 +80,6 @@ func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !p.Image.IsZero() && !r.images.held[r.ID][p.Image] })
 }
 
-func (r *runner) Expect(app.ID, app.Part, host.Sealed) {}
 
 func (r *runner) CanOpen(id app.ID, sealed host.Sealed) bool { return r.Has(id, sealed) }
 

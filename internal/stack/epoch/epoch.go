@@ -28,7 +28,7 @@ import (
 type Epoch struct {
 	Bid
 	ID    app.ID
-	Began time.Time
+	Began time.Time // like the nonce, it is set just before Claim
 	// Pool has the kept connections to the app.
 	Pool *upstream.Pool
 	// Unwell says that the app failed its last health check.
@@ -42,6 +42,9 @@ type Epoch struct {
 	ctx    context.Context
 	mounts map[app.Part]*lazyMount // the map itself never changes
 	draft  draft
+
+	wanted  atomic.Bool // Claim has begun
+	opening sync.Mutex  // guards log until then
 
 	// The fields of this block are set before claimed is closed.
 	claimed   chan struct{}
@@ -72,7 +75,7 @@ type Epoch struct {
 // New returns an epoch that is yet to be claimed, and that lasts until ctx ends.
 func New(ctx context.Context, node Node, id app.ID, bid Bid) *Epoch {
 	e := &Epoch{
-		Bid: bid, ID: id, Began: time.Now(), node: node, ctx: ctx, claimed: make(chan struct{}),
+		Bid: bid, ID: id, node: node, ctx: ctx, claimed: make(chan struct{}),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}, app.Cache: {quotaBytes: service.RedisVolumeBytes}},
 	}
 	e.Unwell.Store(bid.Before.Unwell)
@@ -92,16 +95,17 @@ func (e *Epoch) Log() *group.Handle { return e.log }
 // State returns what the stack's log holds.
 func (e *Epoch) State() ledger.State { return e.tenure.Machine().State() }
 
-// Claim commits the activation while the likely parts are rebuilt. Nothing of them runs until spend lets it.
-func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (err error) {
-	defer func() {
-		e.claimErr, e.claimTook = err, time.Since(e.Began)
-		close(e.claimed)
-	}()
+// Prepare begins to rebuild the likely parts, and loads the log. It spends nothing, so it may come before anything has asked for the stack.
+func (e *Epoch) Prepare(ctx context.Context, groups *group.Host) (err error) {
 	if release, _ := e.Before.Release(); len(e.Likely) > 0 {
 		if _, err := e.InstanceFor(ctx, release, slices.Contains(e.Likely, app.Web)); err != nil {
 			return err
 		}
+	}
+	e.opening.Lock()
+	defer e.opening.Unlock()
+	if e.log != nil || e.ctx.Err() != nil {
+		return context.Cause(e.ctx)
 	}
 	if e.log, err = groups.Open(directory.GroupID(e.ID)); err != nil {
 		return err
@@ -112,6 +116,19 @@ func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (er
 				store.Warm()
 			}
 		}()
+	}
+	return nil
+}
+
+// Claim commits the activation while the likely parts are rebuilt. Nothing of them runs until spend lets it.
+func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (err error) {
+	defer func() {
+		e.claimErr, e.claimTook = err, time.Since(e.Began)
+		close(e.claimed)
+	}()
+	e.wanted.Store(true)
+	if err := e.Prepare(ctx, groups); err != nil {
+		return err
 	}
 	failpoint.Hit("wake.claiming")
 	if e.Before.Owner != 0 && e.Before.Owner != self {
@@ -156,6 +173,8 @@ func (e *Epoch) TearDown(afterKill func()) {
 		instance.Kill()
 	}
 	afterKill()
+	e.opening.Lock()
+	defer e.opening.Unlock()
 	if e.log != nil {
 		e.log.Close()
 	}
