@@ -63,3 +63,9 @@ func (s Suspension) With(order Suspension, inForce bool) Suspension {
 	}
 	return s &^ order
 }
+
+// Standing is a stack's suspension, with the number of the last order of its account that it has followed.
+type Standing struct {
+	Suspension
+	AccountOrder int64
+}

@@ -28,6 +28,7 @@ type Status struct {
 	Release       app.Release // zero before the first deploy
 	Origin        ledger.Origin
 	Suspended     app.Suspension
+	AccountOrder  int64
 	Parts         map[app.Part]host.PartStatus
 	DiskUsedBytes map[app.Part]int64
 	// HeldBytes is what all volumes hold, and UsedUnix when the stack was last used, or zero.
@@ -95,7 +96,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	status.Release, _ = state.Release()
 	status.Origin, status.HeldBytes, status.UsedUnix = state.Origin, state.HeldBytes(), state.Usage.UsedUnix
-	status.Suspended = state.Suspended
+	status.Suspended, status.AccountOrder = state.Suspended, state.AccountOrder
 	m.describeVolumes(state.State, &status)
 	for _, part := range app.Parts {
 		sealed := state.Sealed.Parts[part]

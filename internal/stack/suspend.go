@@ -16,8 +16,8 @@ const ToSuspend Purpose = "suspension"
 func (a Ask) isBarredBy(state ledger.State) bool { return state.Suspended != 0 && a.Wake != "" }
 
 // SetSuspension commits the orders that are in force. With any, no request is let in and no instance starts. It stops none that runs.
-func (v Visit) SetSuspension(orders app.Suspension) error {
-	record := ledger.Record{Kind: ledger.KindSuspend, Suspended: orders}
+func (v Visit) SetSuspension(orders app.Standing) error {
+	record := ledger.Record{Kind: ledger.KindSuspend, Suspended: orders.Suspension, AccountOrder: orders.AccountOrder}
 	if err := v.user.Tenure().Accepts(record); err != nil {
 		return err
 	}

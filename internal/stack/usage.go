@@ -53,10 +53,20 @@ func (m *Manager) serveUsage() {
 		}
 		return struct{}{}, err
 	})
-	peer.Handle(m.Peers, readUsageCall, func(_ context.Context, _ peer.ID, id app.ID) (Usage, error) {
-		state, err := m.Peek(id)
-		return usageIn(state.State), err
-	})
+	peer.Handle(m.Peers, readUsageCall, func(_ context.Context, _ peer.ID, id app.ID) (Usage, error) { return m.LastUsage(id) })
+}
+
+// LastUsage returns this replica's copy as it stands.
+func (m *Manager) LastUsage(id app.ID) (Usage, error) {
+	state, err := m.Peek(id)
+	return usageIn(state.State), err
+}
+
+// SettleUsage has the replicas commit what they have in memory. It returns those that have, and whether all that are up have.
+func (m *Manager) SettleUsage(ctx context.Context, id app.ID) (settled []peer.ID, isAll bool) {
+	up := slices.DeleteFunc(m.Replicas(id), m.isListedDown)
+	_, settled = askEach[struct{}](ctx, m, up, settleUsageCall, id)
+	return settled, len(settled) == len(up)
 }
 
 func (m *Manager) claimedSession(id app.ID) *session {
@@ -117,8 +127,7 @@ func (m *Manager) commitUsage(ctx context.Context, posted postedUsage) error {
 
 // Usage returns the stack's book, once the replicas have committed what they had in memory. So no later one has less. It wakes nothing.
 func (m *Manager) Usage(ctx context.Context, id app.ID) (Usage, error) {
-	up := slices.DeleteFunc(m.Replicas(id), m.isListedDown)
-	_, settled := askEach[struct{}](ctx, m, up, settleUsageCall, id)
+	settled, allSettled := m.SettleUsage(ctx, id)
 	state, confirmed, err := m.bestKnown(ctx, id)
 	if err != nil {
 		return Usage{}, err
@@ -130,7 +139,7 @@ func (m *Manager) Usage(ctx context.Context, id app.ID) (Usage, error) {
 			best = copied
 		}
 	}
-	if best.Unconfirmed = !confirmed || len(settled) < len(up); m.countsUsage(id) {
+	if best.Unconfirmed = !confirmed || !allSettled; m.countsUsage(id) {
 		best.Level = max(best.Level, format.Seven)
 	}
 	return best, nil

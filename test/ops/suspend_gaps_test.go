@@ -48,6 +48,7 @@ func TestARosterFromBeforeASuspensionResumesNoApp(t *testing.T) {
 
 	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive-key-file", keyFile(t, "right")}})
 	c.Tidewell("restore-cluster", "--from", archive)
+	require.Regexp(t, `acme +suspended`, c.Tidewell("accounts", "list"))
 	requireSuspended(t, c, "blog")
 	c.Tidewell("resume", "--account", "acme")
 	require.Equal(t, http.StatusOK, c.GetPatiently(c.Live(), "blog", "/").Status)

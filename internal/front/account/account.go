@@ -35,6 +35,17 @@ type Account struct {
 	Apps []app.ID `cbor:"4,keyasint,omitempty"`
 	// Suspended bars its tokens and new apps. Each app keeps its own copy of this, since a wake does not look here.
 	Suspended bool `cbor:"5,keyasint,omitempty"`
+	// Order numbers the last order to suspend or resume, so that after a loss the newest copy of it wins.
+	Order int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// SetSuspended numbers the order by the clock where it can, since an entry that has gone back in time would use a number again.
+func (a *Account) SetSuspended(suspended bool) {
+	a.Suspended, a.Order = suspended, max(a.Order+1, time.Now().UnixMilli())
+}
+
+func (a *Account) follow(s app.Standing) {
+	a.Suspended, a.Order = s.Suspension&app.SuspendedWithAccount != 0, s.AccountOrder
 }
 
 // CheckActive fails with ErrSuspended.
@@ -96,6 +107,17 @@ func (s Store) Edit(ctx context.Context, id app.AccountID, edit func(*Account) e
 			return a, err
 		}
 	}
+}
+
+// CatchUp takes the word of an app that has followed a later order than the account knows of.
+func (s Store) CatchUp(ctx context.Context, id app.AccountID, with app.Standing) (Account, error) {
+	return s.Edit(ctx, id, func(a *Account) error {
+		if with.AccountOrder <= a.Order {
+			return errUnchanged
+		}
+		a.follow(with)
+		return nil
+	})
 }
 
 // Page returns, in order of name, up to limit accounts whose names have the prefix and sort after the name after.

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,36 +106,40 @@ func (s Store) Find(ctx context.Context, ids []app.ID) []directory.App {
 	return slices.DeleteFunc(entries, func(entry directory.App) bool { return entry.ID == "" })
 }
 
-// Mend lists each app in its account again, after a shard has lost changes. It returns the accounts that it had to make anew for that,
-// and the apps of those that are suspended. WasSuspended tells that of a lost account by its apps.
-func (s Store) Mend(ctx context.Context, wasSuspended func([]app.ID) bool) (remade []string, suspended []app.ID, _ error) {
+// Mend lists each app in its account again, after a shard has lost changes, and gives each account the latest order that its apps have followed.
+// It returns the accounts that it had to make anew, and the apps that have yet to follow that order.
+func (s Store) Mend(ctx context.Context, standingsOf func(context.Context, []directory.App) map[app.ID]app.Standing) (remade []string, behind []app.ID, _ error) {
+	var entries []directory.App
 	owned, gaps := map[app.AccountID][]app.ID{}, new(directory.Gaps)
 	if err := s.Directory.SurveyApps(ctx, gaps, func(entry directory.App) {
 		if owner := entry.ID.Account(); owner != "" {
-			owned[owner] = append(owned[owner], entry.ID)
+			owned[owner], entries = append(owned[owner], entry.ID), append(entries, entry)
 		}
 	}); err != nil {
 		return nil, nil, err
 	}
+	standings := standingsOf(ctx, entries)
 	var failures error
 	for id, apps := range owned {
 		if gaps.Has(directory.ShardOfKey(keyPrefix + id.Name())) { // that shard's own recovery will do it
 			continue
 		}
-		a, err := s.Get(ctx, id)
+		latest := standings[slices.MaxFunc(apps, func(a, b app.ID) int { return cmp.Compare(standings[a].AccountOrder, standings[b].AccountOrder) })]
+		a, err := s.CatchUp(ctx, id, latest)
 		if errors.Is(err, ErrUnknown) {
 			a = New(id)
-			a.Suspended = wasSuspended(apps)
+			a.follow(latest)
 			if err = s.Add(ctx, a); err == nil {
 				remade = append(remade, id.Name())
 			}
 		}
-		if err == nil && a.Suspended {
-			suspended = append(suspended, apps...)
-		}
 		for _, stack := range apps {
 			if err == nil && !slices.Contains(a.Apps, stack) {
 				err = s.Readmit(ctx, stack)
+			}
+			// One that is still lost has its own recovery to come.
+			if own, answered := standings[stack]; err == nil && answered && a.Suspended != (own.Suspension&app.SuspendedWithAccount != 0) {
+				behind = append(behind, stack)
 			}
 		}
 		if !errors.Is(err, ErrExists) { // its apps are then left to the operator
@@ -142,5 +147,5 @@ func (s Store) Mend(ctx context.Context, wasSuspended func([]app.ID) bool) (rema
 		}
 	}
 	slices.Sort(remade)
-	return remade, suspended, failures
+	return remade, behind, failures
 }

@@ -136,17 +136,17 @@ func (a *API) strike(ctx context.Context, id app.ID) {
 	}
 }
 
-// mendAccounts ends a recovery.
+// mendAccounts ends a recovery or a restore.
 func (a *API) mendAccounts(r *http.Request, out io.Writer) error {
-	remade, suspended, err := a.accounts().Mend(r.Context(), func(ids []app.ID) bool { return a.isAnySuspendedWithAccount(r.Context(), ids) })
+	remade, behind, err := a.accounts().Mend(r.Context(), a.standings)
 	if len(remade) > 0 {
 		fmt.Fprintf(out, "These accounts were lost, and are back with their apps and the default ceilings: %s\n", strings.Join(remade, " "))
 	}
 	if err != nil {
 		err = fmt.Errorf("list the apps in their accounts again: %w", err)
 	}
-	if late := a.suspendAgain(r, suspended); late != nil {
-		err = errors.Join(err, failure(http.StatusServiceUnavailable, "repeat `tidewell suspend --account` for the accounts of these apps: %v", late))
+	if late := a.haveAllFollow(r, behind); late != nil {
+		err = errors.Join(err, failure(http.StatusServiceUnavailable, "repeat `tidewell suspend --account` or `resume --account` for the accounts of these apps: %v", late))
 	}
 	return err
 }

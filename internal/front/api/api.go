@@ -62,12 +62,12 @@ type API struct {
 	homes     *upstream.Peers
 	creations *creations
 	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
-	calls, uploads, builds, logReads turns
-	orders                           orders
-	expiring                         sync.Map // the IDs that WatchExpiry watches
-	suspensions                      turns    // by stack, so that the last to record has read its account last
-	lastRoster                       atomic.Pointer[keptRoster]
-	ranking                          sync.Mutex // see serveTop
+	calls, uploads, builds, logReads, bills turns
+	orders                                  orders
+	expiring                                sync.Map // the IDs that WatchExpiry watches
+	suspensions                             turns    // by stack, so that the last to record has read its account last
+	lastRoster                              atomic.Pointer[keptRoster]
+	ranking                                 sync.Mutex // see serveTop
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 	routes            map[string]token.Action
@@ -119,6 +119,7 @@ func (a *API) addRoutes() {
 	a.Handle("PUT /v1/accounts/{account}/suspension", token.Operate, a.suspendAccount)
 	a.Handle("DELETE /v1/accounts/{account}/suspension", token.Operate, a.suspendAccount)
 	a.Handle("GET /v1/accounts/{account}/apps", token.Browse, a.listApps)
+	a.Handle("GET /v1/accounts/{account}/usage", token.Browse, a.accountUsage)
 	a.Handle("GET /v1/accounts/{account}/tokens", token.Administer, a.listAccountTokens)
 	a.Handle("POST /v1/accounts/{account}/tokens", token.Administer, a.createAccountToken)
 	a.Handle("DELETE /v1/accounts/{account}/tokens/{token}", token.Administer, a.revokeAccountToken)
@@ -165,6 +166,7 @@ func (a *API) servePeers() {
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, bookCall, a.serveBook)
 	peer.Handle(a.peers, topCall, a.serveTop)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)
 	fromPeers, listener := a.server(a.forwarded), a.peers.ListenForSessions(forwardService)

@@ -72,14 +72,19 @@ func (a *API) restoreAccounts(ctx context.Context, roster archive.Roster) (displ
 }
 
 // suspendAsArchived comes before the stack's first release, so that it never serves.
-// The account may have come from a roster that is older than the stack's last point, so its word lifts nothing.
-func (a *API) suspendAsArchived(ctx context.Context, id app.ID, archived app.Suspension) error {
-	if orders, err := a.followingAccount(ctx, id, archived); err != nil || orders|archived == 0 {
+// The account may have come from a roster that is older than the stack's last point, and then takes the stack's word.
+func (a *API) suspendAsArchived(ctx context.Context, id app.ID, archived app.Standing) error {
+	if id.Account() != "" {
+		if _, err := a.accounts().CatchUp(ctx, id.Account(), archived); err != nil {
+			return err
+		}
+	}
+	if now, err := a.followingAccount(ctx, id, archived); err != nil || now == (app.Standing{}) {
 		return err
 	}
-	return verb.Suspend(ctx, a.Stacks, id, false, func(orders app.Suspension) (app.Suspension, error) {
-		orders, err := a.followingAccount(ctx, id, orders)
-		return orders | archived, err
+	return verb.Suspend(ctx, a.Stacks, id, false, func(now app.Standing) (app.Standing, error) {
+		now.Suspension |= archived.Suspension
+		return a.followingAccount(ctx, id, now)
 	})
 }
 

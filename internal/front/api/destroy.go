@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 )
 
@@ -62,7 +63,11 @@ func (a *API) destroyApp(ctx context.Context, id app.ID, limited bool) error {
 	if err := a.keepCeiling(ctx, id); err != nil && limited { // the operator must be able to empty full disks
 		return err
 	}
-	if err := verb.Destroy(ctx, a.Stacks, id); err != nil {
+	var heir verb.Heir
+	if id.Account() != "" {
+		heir = func(last stack.Usage) error { return a.closeBook(ctx, id, last, limited) }
+	}
+	if err := verb.Destroy(ctx, a.Stacks, id, heir); err != nil {
 		return err
 	}
 	failpoint.Hit("destroy.deleted")
@@ -81,6 +86,8 @@ func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := cmp.Or(a.refuseSuspendedAnywhere(r, home.App), a.checkLost(r.Context(), home.App, callerOf(r))); err != nil {
+		return err
+	} else if err := a.closeLostBook(r, home.App); err != nil {
 		return err
 	}
 	return Answer(w, struct{}{}, a.abandonApp(r.Context(), home.ID))

@@ -41,14 +41,15 @@ type summary struct {
 	HeldBytes int64 `cbor:"54,keyasint,omitempty"`
 	UsedUnix  int64 `cbor:"55,keyasint,omitempty"`
 
-	Suspended app.Suspension `cbor:"240,keyasint,omitempty"`
+	Suspended    app.Suspension `cbor:"240,keyasint,omitempty"`
+	AccountOrder int64          `cbor:"241,keyasint,omitempty"`
 }
 
 func summarize(s stack.Status) summary {
 	return summary{
 		State: s.State, Suspended: s.Suspended, Failure: s.Failure, Owner: s.Owner, Epoch: s.Epoch,
 		Version: s.Release.Version, Replicas: s.Replicas, Learners: s.Learners, Full: s.Full, Outdated: len(s.Outdated) > 0,
-		HeldBytes: s.HeldBytes, UsedUnix: s.UsedUnix,
+		HeldBytes: s.HeldBytes, UsedUnix: s.UsedUnix, AccountOrder: s.AccountOrder,
 	}
 }
 

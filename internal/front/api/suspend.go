@@ -26,6 +26,7 @@ const (
 	// followParameter has the call leave the app's own suspension as it is.
 	followParameter   = "follow_account"
 	suspensionsAtOnce = 8
+	standingsAtOnce   = 10_000
 )
 
 // suspend serves both PUT and DELETE. Either also has the app follow its account.
@@ -36,26 +37,27 @@ func (a *API) suspend(w http.ResponseWriter, call stackCall) error {
 		return err
 	}
 	defer unlock()
-	var orders app.Suspension
-	err = verb.Suspend(ctx, a.Stacks, call.id, a.Archiver != nil, func(before app.Suspension) (_ app.Suspension, err error) {
+	var orders app.Standing
+	err = verb.Suspend(ctx, a.Stacks, call.id, a.Archiver != nil, func(before app.Standing) (_ app.Standing, err error) {
 		if orders = before; !call.URL.Query().Has(followParameter) {
-			orders = orders.With(app.SuspendedAlone, call.Method == http.MethodPut)
+			orders.Suspension = orders.With(app.SuspendedAlone, call.Method == http.MethodPut)
 		}
 		orders, err = a.followingAccount(ctx, call.id, orders)
 		return orders, err
 	})
-	return Answer(w, describeSuspension(orders), err)
+	return Answer(w, describeSuspension(orders.Suspension), err)
 }
 
-func (a *API) followingAccount(ctx context.Context, id app.ID, orders app.Suspension) (app.Suspension, error) {
+func (a *API) followingAccount(ctx context.Context, id app.ID, orders app.Standing) (app.Standing, error) {
 	if id.Account() == "" {
-		return orders.With(app.SuspendedWithAccount, false), nil
+		return app.Standing{Suspension: orders.With(app.SuspendedWithAccount, false)}, nil
 	}
 	owner, err := a.accounts().Get(ctx, id.Account())
 	if errors.Is(err, account.ErrUnknown) { // it is left to the operator
 		err = nil
 	}
-	return orders.With(app.SuspendedWithAccount, owner.Suspended && !failpoint.Removed(failpoint.Suspension)), err
+	isSuspended := owner.Suspended && !failpoint.Removed(failpoint.Suspension)
+	return app.Standing{Suspension: orders.With(app.SuspendedWithAccount, isSuspended), AccountOrder: owner.Order}, err
 }
 
 func describeSuspension(orders app.Suspension) client.Suspension {
@@ -67,7 +69,7 @@ func (a *API) suspendAccount(w http.ResponseWriter, r *http.Request) error {
 	owner, err := a.namedAccount(r)
 	if err == nil {
 		owner, err = a.accounts().Edit(r.Context(), owner.ID, func(edited *account.Account) error {
-			edited.Suspended = r.Method == http.MethodPut
+			edited.SetSuspended(r.Method == http.MethodPut)
 			return nil
 		})
 	}
@@ -80,22 +82,15 @@ func (a *API) suspendAccount(w http.ResponseWriter, r *http.Request) error {
 	return Answer(w, describeAccount(owner), nil)
 }
 
-func (a *API) isAnySuspendedWithAccount(ctx context.Context, ids []app.ID) bool {
-	for _, s := range a.summaries(ctx, a.accounts().Find(ctx, ids)) {
-		if s.Suspended&app.SuspendedWithAccount != 0 {
-			return true
+// standings leaves out the stacks of which no replica answers.
+func (a *API) standings(ctx context.Context, entries []directory.App) map[app.ID]app.Standing {
+	all := map[app.ID]app.Standing{}
+	for some := range slices.Chunk(entries, standingsAtOnce) {
+		for id, s := range a.summaries(ctx, some) {
+			all[id] = app.Standing{Suspension: s.Suspended, AccountOrder: s.AccountOrder}
 		}
 	}
-	return false
-}
-
-// suspendAgain is for the apps of a suspended account after a loss, as the copy that is left of one may be older than the order.
-func (a *API) suspendAgain(r *http.Request, ids []app.ID) error {
-	known := a.summaries(r.Context(), a.accounts().Find(r.Context(), ids))
-	return a.haveAllFollow(r, slices.DeleteFunc(ids, func(id app.ID) bool {
-		s, answered := known[id] // one that is still lost has its own recovery to come
-		return !answered || s.Suspended&app.SuspendedWithAccount != 0
-	}))
+	return all
 }
 
 func (a *API) haveAllFollow(r *http.Request, ids []app.ID) error {

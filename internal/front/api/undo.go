@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/route"
+	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
@@ -21,7 +22,14 @@ const undoCreateCall = "api.undo-create"
 func (a *API) undoCreate(ctx context.Context, id app.ID) {
 	ctx, cancel := outlastingClient(ctx)
 	defer cancel()
-	destroyed, err := verb.DestroyIfNeverDeployed(ctx, a.Stacks, id)
+	destroyed, err := verb.DestroyIfNeverDeployed(ctx, a.Stacks, id, func(last stack.Usage) error {
+		if len(last.Book.Rows) > 0 {
+			if err := a.closeBook(ctx, id, last, true); err != nil { // the name must be free for the next try, and a role that deploys cannot destroy
+				a.logUnbilled(id, last.Book, err)
+			}
+		}
+		return nil
+	})
 	if destroyed {
 		failpoint.Hit("deploy.undone")
 		err = a.freeNames(ctx, id)

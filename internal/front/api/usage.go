@@ -9,6 +9,8 @@ import (
 	"tidewell/internal/user/client"
 )
 
+const defaultUsageAge = 30 * 24 * time.Hour
+
 var spans = map[string]usage.Span{"hour": usage.Hour, "day": usage.Day, "month": usage.Month}
 
 // readWindow takes the window to begin so long ago, unless the call says when.
@@ -44,7 +46,7 @@ func readStep(r *http.Request, w usage.Window) (usage.Span, error) {
 }
 
 func (a *API) usage(w http.ResponseWriter, call stackCall) error {
-	window, err := readWindow(call.Request, 30*24*time.Hour)
+	window, err := readWindow(call.Request, defaultUsageAge)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestADestroyWithoutItsRecordDeletesNothingLater(t *testing.T) {
 			return 0, nil
 		})
 		stall(time.Minute)
-		destroyed, destroying = verb.Destroy(home.Ctx, managerOf(home), stackID), false
+		destroyed, destroying = verb.Destroy(home.Ctx, managerOf(home), stackID, nil), false
 		stall(0)
 		l.Sleep(5 * time.Minute)
 		_, marked = verb.Mark(other.Ctx, managerOf(other), stackID, app.Marked, "afterwards")
@@ -75,7 +75,7 @@ func TestAStackThatIsDestroyedMeanwhileFailsNoPreparationForAReboot(t *testing.T
 				if awake {
 					_, _ = managerOf(home).Locate(home.Ctx, stack.Ask{ID: stackID, Wake: app.Web})
 				}
-				go func() { destroyed = verb.Destroy(home.Ctx, managerOf(home), stackID) }()
+				go func() { destroyed = verb.Destroy(home.Ctx, managerOf(home), stackID, nil) }()
 				l.Sleep(lead)
 				_, prepared = verb.PrepareReboot(home.Ctx, managerOf(home), false)
 				l.Sleep(2 * time.Minute)

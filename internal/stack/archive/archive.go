@@ -65,8 +65,9 @@ type link struct {
 	Nonce uint64 `cbor:"7,keyasint,omitempty" level:"6,optional"`
 	// Checked says that the release's files were compared with their digests.
 	Checked bool `cbor:"8,keyasint,omitempty" level:"6,optional"`
-	// Suspended is the stack's when the link was written.
-	Suspended app.Suspension `cbor:"9,keyasint,omitempty" level:"7,optional"`
+	// Suspended and AccountOrder are the stack's when the link was written.
+	Suspended    app.Suspension `cbor:"9,keyasint,omitempty" level:"7,optional"`
+	AccountOrder int64          `cbor:"10,keyasint,omitempty" level:"7,optional"`
 }
 
 func (l link) point() ledger.Point {

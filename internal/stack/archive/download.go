@@ -46,10 +46,10 @@ func (l Lineage) chainTo(ctx context.Context, id app.ID, last link) (chain []lin
 
 // Copy is a stack's point, on this node.
 type Copy struct {
-	Point     ledger.Point
-	Release   app.Release
-	Volumes   map[app.Part]*volume.Store
-	Suspended app.Suspension
+	Point    ledger.Point
+	Release  app.Release
+	Volumes  map[app.Part]*volume.Store
+	Standing app.Standing
 }
 
 // Fetch puts the release's files in bundles, and passes the rest to use once all of it has been read and checked.
@@ -74,7 +74,7 @@ func (l Lineage) Fetch(ctx context.Context, id app.ID, number uint64, bundles *b
 		return err
 	}
 	defer bundles.Discard(dir)
-	fetched := Copy{Release: newest.Release, Suspended: newest.Suspended, Volumes: map[app.Part]*volume.Store{}}
+	fetched := Copy{Release: newest.Release, Standing: app.Standing{Suspension: newest.Suspended, AccountOrder: newest.AccountOrder}, Volumes: map[app.Part]*volume.Store{}}
 	for _, part := range ledger.PointParts {
 		if fetched.Volumes[part], err = volume.Open(filepath.Join(dir, string(part)), volume.Options{Pace: bundles.Pace}); err != nil {
 			return err

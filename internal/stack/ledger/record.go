@@ -70,8 +70,9 @@ type Record struct {
 	Watch Watch `cbor:"54,keyasint,omitzero" level:"5,optional"`
 	// Domains is what a KindDomains sets.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
-	// Suspended is what a KindSuspend sets.
-	Suspended app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
+	// Suspended and AccountOrder are what a KindSuspend sets.
+	Suspended    app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
+	AccountOrder int64          `cbor:"241,keyasint,omitempty" level:"7"`
 	// History is all that a KindPoint has. A seal may have it too.
 	History *Edit `cbor:"70,keyasint,omitempty" level:"5"`
 	// Rewind makes a seal one, and Release is then the next.

@@ -66,6 +66,8 @@ type State struct {
 
 	// Suspended, unless zero, lets no part start. The stack can still be claimed, to move or to be resumed.
 	Suspended app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
+	// AccountOrder is the number of the account's last order to suspend or resume that the stack has followed.
+	AccountOrder int64 `cbor:"241,keyasint,omitempty" level:"7"`
 
 	// DurableCache says that the file on the cache's volume has every value that the cache has served.
 	// Without it, whatever is there is stale.
@@ -102,6 +104,11 @@ func (s State) Release() (app.Release, bool) {
 		return app.Release{}, false
 	}
 	return s.Releases[len(s.Releases)-1], true
+}
+
+// Standing returns what the last KindSuspend has set.
+func (s State) Standing() app.Standing {
+	return app.Standing{Suspension: s.Suspended, AccountOrder: s.AccountOrder}
 }
 
 // HasImage reports whether the part can wake from an image.
@@ -184,7 +191,7 @@ func (s *State) Apply(index uint64, r Record) Verdict {
 	case KindDomains:
 		s.Domains = r.Domains
 	case KindSuspend:
-		s.Suspended = r.Suspended
+		s.Suspended, s.AccountOrder = r.Suspended, r.AccountOrder
 	case KindFire:
 		s.noteFired(r.DueUnix)
 	}

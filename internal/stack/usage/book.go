@@ -117,14 +117,19 @@ func (b *Book) Enter(report Report) bool {
 	if fresh.peakDiskBytes = max(before, diskBytes); amounts == (Amounts{}) && before == diskBytes {
 		return true
 	}
+	b.Rows = pack(joined(append(aged(rows, now), fresh)))
+	return true
+}
+
+// aged widens the rows that are old by now. They must then be joined.
+func aged(rows []row, now time.Time) []row {
 	for span := Day; span <= Year; span++ {
 		kept, _ := span.around(now.Add(-foldAfter[span]))
 		for i := 0; i < len(rows) && rows[i].start().Before(kept); i++ {
 			rows[i].widen(span)
 		}
 	}
-	b.Rows = pack(joined(append(rows, fresh)))
-	return true
+	return rows
 }
 
 // lastUnix keeps a wrong clock's rows within the years that JSON can show.

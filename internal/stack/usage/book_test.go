@@ -139,3 +139,39 @@ func FuzzUnpack(f *testing.F) {
 		require.Equal(t, rows, unpack(pack(rows)))
 	})
 }
+
+func TestASumOfBooksHasWhatEachHad(t *testing.T) {
+	random, now := rand.New(rand.NewPCG(1, 0)), newYear.AddDate(0, 6, 0)
+	var books []Book
+	for range 40 {
+		var book Book
+		at := newYear.Add(time.Duration(random.IntN(3000)) * time.Hour)
+		for n := range uint64(1 + random.IntN(30)) {
+			at = at.Add(time.Duration(random.IntN(40)) * time.Hour)
+			book.Enter(requestsAt(at, 1+random.Int64N(1000), n+1))
+		}
+		books = append(books, book.Closed(at))
+	}
+	sum := Sum(now, Sum(now.AddDate(0, -1, 0), books[:20]...), Sum(now, books[20:]...))
+	for month := range 6 {
+		window := Window{newYear.AddDate(0, month, 0), newYear.AddDate(0, month+1, 0)}
+		want := Book{}.Total(window, now)
+		for _, book := range books {
+			want = want.Plus(book.Total(window, now))
+		}
+		assert.Equal(t, want, sum.Total(window, now))
+	}
+}
+
+func TestADestroyedStacksDiskCountsUntilItsEnd(t *testing.T) {
+	closed := func(diskBytes int64, lastMonth int) Book {
+		var book Book
+		book.Enter(Report{Unix: newYear.Unix(), DiskBytes: diskBytes})
+		return book.Closed(newYear.AddDate(0, lastMonth, 3))
+	}
+	now := newYear.AddDate(0, 6, 0)
+	sum := Sum(now, closed(100, 1), closed(20, 3))
+	for month, want := range []int64{120, 120, 20, 20, 0} {
+		assert.Equal(t, want, sum.Total(Window{newYear.AddDate(0, month, 0), newYear.AddDate(0, month+1, 0)}, now).PeakDiskBytes, "month %d", month)
+	}
+}

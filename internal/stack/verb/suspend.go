@@ -11,13 +11,13 @@ import (
 
 // Suspend records what edit makes of a stack's suspension, and returns once a stack that has any sleeps. It wakes no part.
 // With mark a point follows, which brings the change to the archive. It can be repeated.
-func Suspend(ctx context.Context, m *stack.Manager, id app.ID, mark bool, edit func(app.Suspension) (app.Suspension, error)) error {
+func Suspend(ctx context.Context, m *stack.Manager, id app.ID, mark bool, edit func(app.Standing) (app.Standing, error)) error {
 	v, err := m.Visit(ctx, id, stack.ToSuspend)
 	if err != nil {
 		return err
 	}
 	orders, err := setSuspension(ctx, v, mark, edit)
-	if err != nil || orders == 0 {
+	if err != nil || orders.Suspension == 0 {
 		v.LeaveAsFound(ctx)
 		return err
 	}
@@ -29,8 +29,8 @@ func Suspend(ctx context.Context, m *stack.Manager, id app.ID, mark bool, edit f
 	return nil
 }
 
-func setSuspension(ctx context.Context, v stack.Visit, mark bool, edit func(app.Suspension) (app.Suspension, error)) (app.Suspension, error) {
-	before := v.State().Suspended
+func setSuspension(ctx context.Context, v stack.Visit, mark bool, edit func(app.Standing) (app.Standing, error)) (app.Standing, error) {
+	before := v.State().Standing()
 	orders, err := edit(before)
 	if err != nil {
 		return before, err

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -13,20 +15,27 @@ import (
 )
 
 type usageVerb struct {
-	App    appArg     `embed:""`
-	Since  moment     `default:"30d" placeholder:"TIME" help:"Start at this time, or this long ago (default: 30d)."`
-	Until  moment     `placeholder:"TIME" help:"End before this time."`
-	By     string     `placeholder:"STEP" help:"Show a row for each hour, day or month, in UTC."`
-	Format tableFlags `embed:""`
+	Name    string     `arg:"" optional:"" help:"The app's name. Default: the token's own account."`
+	Account string     `placeholder:"NAME" help:"Add up an account, with its destroyed apps, in place of one app."`
+	Since   moment     `default:"30d" placeholder:"TIME" help:"Start at this time, or this long ago (default: 30d)."`
+	Until   moment     `placeholder:"TIME" help:"End before this time."`
+	By      string     `placeholder:"STEP" help:"Show a row for each hour, day or month, in UTC."`
+	Format  tableFlags `embed:""`
 }
 
 func (v *usageVerb) Run(ctx context.Context, api *client.Client) error {
-	found, err := api.Usage(ctx, v.App.Name, usage.Window{Since: v.Since.Time, Until: v.Until.Time}, v.By)
+	window, account := usage.Window{Since: v.Since.Time, Until: v.Until.Time}, cmp.Or(v.Account, api.OwnAccount())
+	if v.Name != "" && v.Account != "" || v.Name == "" && account == "" {
+		return errors.New("give either an app's name or --account NAME")
+	} else if v.Name == "" {
+		return v.showAccount(ctx, api, account, window)
+	}
+	found, err := api.Usage(ctx, v.Name, window, v.By)
 	if err != nil {
 		return err
 	}
 	if found.Unconfirmed {
-		defer fmt.Fprintln(os.Stderr, "some of its replicas do not answer, so the latest counts may be missing")
+		defer fmt.Fprintln(os.Stderr, unconfirmedUsage)
 	}
 	if v.Format.JSON {
 		return printJSON(found)
@@ -49,6 +58,45 @@ func (v *usageVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	add("since "+found.Total.Start.Format("2006-01-02 15:04"), found.Total)
 	return printTable(rows)
+}
+
+const unconfirmedUsage = "some of its replicas do not answer, so the latest counts may be missing"
+
+// showAccount gives a row to each app, or with --by to each of its periods. A CSV has no total, so that its columns add up.
+func (v *usageVerb) showAccount(ctx context.Context, api *client.Client, name string, window usage.Window) error {
+	found, err := api.AccountUsage(ctx, name, window, v.By)
+	if err != nil {
+		return err
+	}
+	if found.Unconfirmed {
+		defer fmt.Fprintln(os.Stderr, unconfirmedUsage)
+	}
+	if v.Format.JSON {
+		return printJSON(found)
+	}
+	exact := [][]string{append(slices.Clip(figureNames), "destroyed")}
+	table := [][]string{slices.Concat([]string{"APP", "FROM (UTC)"}, figureHeads, []string{"PEAK DISK", "DESTROYED"})}
+	show := func(name string, f usage.Figures, destroyed string) {
+		table = append(table, slices.Concat([]string{name, f.Start.Format("2006-01-02 15:04")}, showFigures(f), []string{showBytes(f.PeakDiskBytes), destroyed}))
+	}
+	for _, line := range found.Apps {
+		var destroyed string
+		if !line.Destroyed.IsZero() {
+			destroyed = line.Destroyed.Format(time.RFC3339)
+		}
+		if len(line.Periods) == 0 {
+			line.Periods = []usage.Figures{line.Total}
+		}
+		for _, period := range line.Periods {
+			exact = append(exact, append(exactFigures(line.Name, period), destroyed))
+			show(line.Name, period, destroyed)
+		}
+	}
+	if v.Format.CSV {
+		return printCSV(exact...)
+	}
+	show("(total)", found.Total, "")
+	return printTable(table)
 }
 
 type topVerb struct {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/stack/usage"
 )
 
@@ -21,6 +22,30 @@ type Usage struct {
 	LastUsed  time.Time `json:"last_used,omitzero"`
 	// Unconfirmed says that the latest counts may be missing, since replicas did not answer.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// AccountUsage is what the apps of an account have used, destroyed ones too.
+type AccountUsage struct {
+	Name string `json:"name"`
+	// Total adds up Apps, peaks too.
+	Total usage.Figures `json:"total"`
+	// Apps leaves out those that have used nothing.
+	Apps []BilledApp `json:"apps"`
+	// Unconfirmed says that the latest counts may be missing, since replicas did not answer.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// EarlierApps is the name of the line for all the destroyed apps that are no longer told apart.
+const EarlierApps = "(earlier)"
+
+// BilledApp is one line of AccountUsage.
+type BilledApp struct {
+	Name      string        `json:"name"`
+	ID        app.ID        `json:"id,omitempty"`
+	Destroyed time.Time     `json:"destroyed,omitzero"`
+	Total     usage.Figures `json:"total"`
+	// Periods is empty unless a step was asked for.
+	Periods []usage.Figures `json:"periods,omitempty"`
 }
 
 // AppUsage is one line of Top.
@@ -46,6 +71,11 @@ func windowQuery(w usage.Window, by string) url.Values {
 // Usage adds up a window, by default the last 30 days, in steps of an "hour", a "day" or a "month". With no step it picks one. It wakes nothing.
 func (c *Client) Usage(ctx context.Context, name string, w usage.Window, step string) (Usage, error) {
 	return call[Usage](ctx, c, http.MethodGet, appPath(name, "/usage?"+windowQuery(w, step).Encode()), nil)
+}
+
+// AccountUsage is Usage for an account. It fails if an app would be missing.
+func (c *Client) AccountUsage(ctx context.Context, name string, w usage.Window, step string) (AccountUsage, error) {
+	return call[AccountUsage](ctx, c, http.MethodGet, accountPath(name, "/usage?"+windowQuery(w, step).Encode()), nil)
 }
 
 // Top returns the apps of the whole cluster that have used the most of something, by default in the last hour. It wakes nothing.

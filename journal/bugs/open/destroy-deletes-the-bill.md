@@ -1,6 +1,6 @@
 # A customer who destroys an app, or lets a fork expire, deletes its usage before it is billed.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, at `bc16e70c`.
 
@@ -8,6 +8,6 @@ Status: open. Rank C.
 
 **Cause.** The figures are in the stack's own log, and an account keeps none.
 
-**Why it is open.** Nothing was tried. A destroy must hand the book to the account exactly once, also if it is cut short or has no quorum. Until then, read `usage` more often than you bill.
+**Fix.** [The account gets the book](../../design/closed-books.md) before any replica is deleted, and `usage --account` adds it up.
 
-**Test.** None: there is no verb yet that could show an account's figures.
+**Tests.** `TestAnAccountIsBilledForItsDestroyedAppsAndExpiredForks`, `TestADestroyThatIsCutAtAnyStepIsBilledOnce`, `TestOldBooksAreSummedWhileTheBillIsRead`.

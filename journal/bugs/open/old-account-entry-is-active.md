@@ -1,6 +1,6 @@
 # If a loss takes an account back to before its suspension, its tokens work again, though its apps stay suspended.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, at `bc16e70c`.
 
@@ -8,6 +8,7 @@ Status: open. Rank C.
 
 **Cause.** The roster or the shard is older than the order. The apps know better, but look the same after a `resume --account` that has failed for one of them.
 
-**Why it is open.** To go by the apps could suspend a customer who has paid. The orders need numbers. Until then, repeat `suspend --account` for apps that `ls` shows as suspended with their account.
+**Fix.** Each order to suspend or resume has a number, which the account, its apps and their archived points keep. A recovery and a restore give the account the highest, and then have its apps follow. So a lost resume comes back too.
+The number is the time in milliseconds, or the last plus one: a plain counter would use a number again once the entry has gone back. An account with no app has nothing to go by.
 
-**Test.** None of its own. `TestARosterFromBeforeASuspensionResumesNoApp` makes the case.
+**Tests.** `TestAnAccountThatWentBackInTimeTakesItsLastOrderFromItsApps`, `TestAResumeThatMissedAnAppSuspendsNoAccountAgain`, `TestARosterFromBeforeASuspensionResumesNoApp`.

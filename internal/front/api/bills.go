@@ -1,0 +1,197 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/peer"
+	"tidewell/internal/failpoint"
+	"tidewell/internal/front/account"
+	"tidewell/internal/stack"
+	"tidewell/internal/stack/usage"
+	"tidewell/internal/user/client"
+)
+
+const (
+	bookCall    = "api.book"
+	booksAtOnce = 16
+	// billsPerAccount bounds those that one node adds up at once for a caller.
+	billsPerAccount = 2
+)
+
+type openBook struct {
+	Usage       stack.Usage `cbor:"1,keyasint"`
+	Unconfirmed bool        `cbor:"2,keyasint,omitempty"`
+}
+
+func (a *API) serveBook(ctx context.Context, _ peer.ID, id app.ID) (openBook, error) {
+	found, err := a.Stacks.Usage(ctx, id)
+	return openBook{found, found.Unconfirmed}, err
+}
+
+// bookOf asks the first replica that can tell.
+func (a *API) bookOf(ctx context.Context, entry directory.App) (book openBook, ok bool) {
+	for _, node := range slices.DeleteFunc(slices.Clone(entry.Replicas), a.Cluster.IsDown) {
+		asking, cancel := context.WithTimeout(ctx, findTimeout)
+		asking, stop := a.peers.WhileAnswering(asking, node)
+		book, err := peer.Call[openBook](asking, a.peers, node, bookCall, entry.ID)
+		stop()
+		if cancel(); err == nil {
+			return book, true
+		}
+	}
+	return book, false
+}
+
+// closeBook comes before any replica is deleted. Only to empty a full disk may the operator do without it, and the node's log then has the figures.
+func (a *API) closeBook(ctx context.Context, id app.ID, last stack.Usage, limited bool) error {
+	if id.Account() == "" || failpoint.Removed(failpoint.Book) {
+		return nil
+	}
+	failpoint.Hit("destroy.sealed")
+	ctx, cancel := outlastingClient(ctx)
+	defer cancel()
+	err := a.accounts().CloseBook(ctx, id, last.Book, last.Applied)
+	if failpoint.Hit("destroy.billed"); err == nil {
+		return nil
+	} else if limited || !a.isAnyDiskShort() {
+		return failure(http.StatusServiceUnavailable, "the app is not deleted until its account has its usage, so repeat `tidewell destroy`: %v", err)
+	}
+	a.logUnbilled(id, last.Book, err)
+	return nil
+}
+
+func (a *API) isAnyDiskShort() bool {
+	for _, node := range a.Cluster.Members.All() {
+		if node.Short {
+			return true
+		}
+	}
+	return a.Stacks.Pace.DiskIsFull()
+}
+
+func (a *API) logUnbilled(id app.ID, book usage.Book, cause error) {
+	a.Logger.Error("an account lacks the usage of its destroyed app", "stack", id, "months", book.Periods(usage.Window{}, usage.Month), "error", cause)
+}
+
+// closeLostBook takes what any copy that is left has.
+func (a *API) closeLostBook(r *http.Request, entry directory.App) error {
+	if entry.ID.Account() != "" {
+		if book, ok := a.bookOf(r.Context(), entry); ok {
+			return a.closeBook(r.Context(), entry.ID, book.Usage, callerOf(r).limited)
+		}
+	}
+	return nil
+}
+
+// booksOf reads the open books between two looks at the closed ones. A stack that is destroyed meanwhile is then in both, or in the second.
+func (a *API) booksOf(r *http.Request, owner app.AccountID, covers func(app.ID) bool) (open map[app.ID]openBook, closed account.ClosedBooks, silent []app.ID, _ error) {
+	for ctx := r.Context(); ; {
+		before, err := a.accounts().ClosedBooks(ctx, owner)
+		if err != nil {
+			return nil, closed, nil, err
+		}
+		listed, err := a.accounts().Get(ctx, owner)
+		if err != nil {
+			return nil, closed, nil, err
+		}
+		open, silent = a.openBooks(ctx, slices.DeleteFunc(listed.Apps, func(id app.ID) bool { return !covers(id) }))
+		if closed, err = a.accounts().ClosedBooks(ctx, owner); err != nil || closed.Summed == before.Summed {
+			return open, closed, silent, err
+		}
+	}
+}
+
+func (a *API) openBooks(ctx context.Context, ids []app.ID) (open map[app.ID]openBook, silent []app.ID) {
+	entries := a.accounts().Find(ctx, ids)
+	books, answered := make([]openBook, len(entries)), make([]bool, len(entries))
+	var reads errgroup.Group
+	reads.SetLimit(booksAtOnce)
+	for i, entry := range entries {
+		reads.Go(func() error { books[i], answered[i] = a.bookOf(ctx, entry); return nil })
+	}
+	_ = reads.Wait()
+	open = map[app.ID]openBook{}
+	for i, entry := range entries {
+		if answered[i] {
+			open[entry.ID] = books[i]
+		} else {
+			silent = append(silent, entry.ID)
+		}
+	}
+	return open, silent
+}
+
+func (a *API) accountUsage(w http.ResponseWriter, r *http.Request) error {
+	window, windowErr := readWindow(r, defaultUsageAge)
+	step, stepErr := readStep(r, window)
+	if err := cmp.Or(windowErr, stepErr); err != nil {
+		return err
+	}
+	owner, err := a.namedAccount(r)
+	if err != nil {
+		return err
+	}
+	by := callerOf(r)
+	if by.limited {
+		done, err := a.bills.await(r.Context(), by.withTeam(), billsPerAccount)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	covers := func(id app.ID) bool { return !by.limited || by.grant.Covers(id.Name()) }
+	open, closed, silent, err := a.booksOf(r, owner.ID, covers)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	bill := client.AccountUsage{Name: owner.ID.Name(), Total: usage.Book{}.Total(window, now), Apps: []client.BilledApp{}}
+	add := func(line client.BilledApp, book usage.Book) {
+		if line.Total = book.Total(window, now); r.FormValue("by") != "" {
+			line.Periods = book.Periods(window, step)
+		}
+		if !line.Total.IsNothing() {
+			bill.Apps, bill.Total = append(bill.Apps, line), bill.Total.Plus(line.Total)
+		}
+	}
+	for _, last := range closed.Latest {
+		silent = slices.DeleteFunc(silent, func(id app.ID) bool { return id == last.ID })
+		if covers(last.ID) && open[last.ID].Usage.Applied <= last.Applied { // or else its destroy came to nothing
+			delete(open, last.ID)
+			add(client.BilledApp{Name: last.ID.Name(), ID: last.ID, Destroyed: time.Unix(last.Unix, 0).UTC()}, last.Book)
+		}
+	}
+	for id, book := range open {
+		bill.Unconfirmed = bill.Unconfirmed || book.Unconfirmed
+		add(client.BilledApp{Name: id.Name(), ID: id}, book.Usage.Book)
+	}
+	slices.SortFunc(bill.Apps, func(a, b client.BilledApp) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), a.Destroyed.Compare(b.Destroyed))
+	})
+	if len(by.grant.Patterns) == 0 {
+		add(client.BilledApp{Name: client.EarlierApps}, closed.Earlier)
+	}
+	return Answer(w, bill, lackOf(silent))
+}
+
+// lackOf refuses a bill that would be too low.
+func lackOf(silent []app.ID) (err error) {
+	for _, id := range silent {
+		err = errors.Join(err, fmt.Errorf("no replica of %s answers, so the account cannot be added up", id.Name()))
+	}
+	if err != nil {
+		return failure(http.StatusServiceUnavailable, "%v; try again, or `tidewell recover` or `tidewell destroy --lost` what is lost for good", err)
+	}
+	return nil
+}
