@@ -13,6 +13,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
+| Data and ownership | [closed-books](design/closed-books.md) | The book is stored by the stack's ID between the last seal and the first deletion, so handing it on twice changes nothing. |
 | Data and ownership | [durable-cache](design/durable-cache.md) | A record in the stack's log says whether Redis's file is current, so a crash keeps every job and no boot loads a stale value. |
 | Data and ownership | [extensions](design/extensions.md) | A listed extension looks trusted inside the database's sandbox, and the server offers TLS although the default URL does not use it. |
 | Data and ownership | [file-times](design/file-times.md) | Births lie in a table beside the inodes, and a read moves the time of access without a commit of its own. |
@@ -233,7 +234,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
-| [destroy-deletes-the-bill](bugs/open/destroy-deletes-the-bill.md) | C | A customer who destroys an app, or lets a fork expire, deletes its usage before it is billed. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
@@ -249,7 +249,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [old-account-entry-is-active](bugs/open/old-account-entry-is-active.md) | C | If a loss takes an account back to before its suspension, its tokens work again, though its apps stay suspended. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
@@ -754,6 +753,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [deploy-beside-wake-refuses](bugs/fixed/deploy-beside-wake-refuses.md) | C | A deploy that begins during a wake refuses all requests for as long as the waking request lasts. | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-waits-behind-slow-request](bugs/fixed/deploy-waits-behind-slow-request.md) | C | A deploy that stops the old version first refuses all requests for as long as one slow request lasts. | fixed |
+| [destroy-deletes-the-bill](bugs/fixed/destroy-deletes-the-bill.md) | C | A customer who destroys an app, or lets a fork expire, deletes its usage before it is billed. | fixed |
 | [destroy-fails-prepare-reboot](bugs/fixed/destroy-fails-prepare-reboot.md) | C | `prepare-reboot` failed if an app was destroyed while it ran. | fixed |
 | [destroy-lifts-ceiling](bugs/fixed/destroy-lifts-ceiling.md) | C | A limited token could destroy its app and deploy it again, and so get the default limits in place of lower ones. | fixed |
 | [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
@@ -823,6 +823,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [node-command-refuses-database](bugs/fixed/node-command-refuses-database.md) | C | With `sslmode=require`, Node's driver failed in a `release:` line and in `run`. | fixed |
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
 | [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
+| [old-account-entry-is-active](bugs/fixed/old-account-entry-is-active.md) | C | If a loss takes an account back to before its suspension, its tokens work again, though its apps stay suspended. | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [older-state-stops-app](bugs/fixed/older-state-stops-app.md) | C | An older copy of the home's state file stopped the app for a minute. | fixed |
 | [outgrown-app-has-no-spare](bugs/fixed/outgrown-app-has-no-spare.md) | C | An app that has outgrown one replica's disk is down while another of its nodes restarts. | closed |

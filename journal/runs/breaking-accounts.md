@@ -9,7 +9,7 @@ It used `bc16e70c` by the manual, on one and on three nodes of a busy machine. E
 - The header `Tidewell-Account` [listed all apps](../bugs/fixed/account-header-listed-all.md), and the drain [named no account](../bugs/fixed/drain-lacks-account.md).
 - A suspension did not outlast [the operator's fork](../bugs/fixed/fork-of-suspended-app.md) or [some losses](../bugs/fixed/loss-ends-suspension.md), and its [skipped calls came later](../bugs/fixed/skipped-calls-made-up.md).
 - A CSV [left out a sleeper's disk](../bugs/fixed/csv-omits-sleeping-month.md).
-- Open: [a destroy deletes the bill](../bugs/open/destroy-deletes-the-bill.md), and [an old entry of an account is active](../bugs/open/old-account-entry-is-active.md).
+- Open: [a destroy deletes the bill](../bugs/fixed/destroy-deletes-the-bill.md), and [an old entry of an account is active](../bugs/fixed/old-account-entry-is-active.md).
 - The manual gave commands 10 s before a suspension, where they have 30, and left `usage` out of the role `read`.
 
 ## What held
