@@ -35,8 +35,10 @@ func (m *Manager) serveExpect(_ context.Context, from peer.ID, id app.ID) (none 
 		return none, err
 	case state.Owner != m.self && state.Owner == from:
 		return none, m.expectClaim(id)
-	case state.Owner != m.self || m.notesOn(id).expected || (home.Signs{Stake: home.Asleep, Delay: m.Pace.WakeDelay()}).ToBeat() > 0:
+	case state.Owner != m.self || m.notesOn(id).expected:
 		return none, nil
+	case m.Keeper.HasCopied(id) && (home.Signs{Stake: home.Asleep, Delay: m.Pace.WakeDelay()}).ToBeat() > 0:
+		return none, nil // the wake will be offered to the standby
 	}
 	bid := epoch.Bid{Before: state.State, Likely: epoch.LikelyParts(app.Web, state.State)}
 	m.ifAtRest(id, func() { m.beginHeadStart(id, bid) })
