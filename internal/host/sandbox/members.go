@@ -37,9 +37,14 @@ func (c *Cell) Members() iter.Seq[Member] {
 			return // the cell has ended
 		}
 		defer root.Close()
-		entries, _ := fs.ReadDir(root.FS(), ".")
-		for _, entry := range entries {
-			if _, err := strconv.Atoi(entry.Name()); err == nil && !yield(Member{root, entry.Name()}) {
+		dir, err := root.Open(".")
+		if err != nil {
+			return
+		}
+		defer dir.Close()
+		names, _ := dir.Readdirnames(-1) // within a root, ReadDir would stat each of the kernel's files
+		for _, name := range names {
+			if _, err := strconv.Atoi(name); err == nil && !yield(Member{root, name}) {
 				return
 			}
 		}
