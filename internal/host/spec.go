@@ -44,6 +44,8 @@ type Spec struct {
 	// to uid. It may block until the epoch is ours, and is called for each
 	// start of the part.
 	Volume func(ctx context.Context, part app.Part, uid int) (dir string, err error)
+	// LookUpAhead names files, from the root of a volume that Volume has returned, which are about to be opened. It does not block, and may be nil.
+	LookUpAhead func(part app.Part, paths []string)
 	// Sync returns once all that was written to the part's volume is durable. If it
 	// fails, the instance must be killed. It may be nil.
 	Sync func(context.Context, app.Part) error

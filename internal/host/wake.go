@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,8 @@ const (
 	aheadLife = 5 * time.Second
 	// catchUpLimit is how long a request waits for the due timers of a part that gets no processor, or no pages.
 	catchUpLimit = 2 * time.Second
+	// fewOpens on a volume are done sooner than another process can be asked to help.
+	fewOpens = 16
 )
 
 // restoreError is a failure of the image or of the engine, which a boot gets around.
@@ -120,6 +124,7 @@ func (r *rebuild) run(ctx context.Context, program program, sealed SealedPart) e
 		}
 		return r.attached()
 	}
+	opts.WillOpen = func(paths []string) { in.lookUpAhead(program.volume, paths) }
 	err = r.trace.time("rebuild", func() (err error) {
 		r.restored, err = capture.Restore(ctx, func() (*stub.Init, error) { return r.claimSandbox(ctx, program) }, opts)
 		return err
@@ -142,6 +147,20 @@ func (r *rebuild) run(ctx context.Context, program program, sealed SealedPart) e
 		err = fmt.Errorf("%w: %w", err, unix.ENOMEM)
 	}
 	return &restoreError{err}
+}
+
+// lookUpAhead passes on those paths of a sandbox that are on its volume, which is attached if there are any.
+func (in *Instance) lookUpAhead(volume app.Part, paths []string) {
+	var within []string
+	for _, path := range paths {
+		if name, ok := strings.CutPrefix(path, sandbox.DataDir+"/"); ok {
+			within = append(within, name)
+		}
+	}
+	if len(within) > fewOpens && volume != "" && in.spec.LookUpAhead != nil {
+		slices.Sort(within)
+		in.spec.LookUpAhead(volume, slices.Compact(within))
+	}
 }
 
 func (r *rebuild) options(program program, sealed SealedPart) capture.RestoreOptions {

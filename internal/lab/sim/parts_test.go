@@ -80,7 +80,6 @@ func (r *runner) Has(_ app.ID, sealed host.Sealed) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(sealed.Parts)), func(p host.SealedPart) bool { return !p.Image.IsZero() && !r.images.held[r.ID][p.Image] })
 }
 
-
 func (r *runner) CanOpen(id app.ID, sealed host.Sealed) bool { return r.Has(id, sealed) }
 
 // Prune keeps everything, so that old images are always at hand to be misused.
@@ -147,6 +146,7 @@ func (*mount) SetTimes(string, volume.Times) error { return nil }
 
 func (*mount) SetQuota(int64)              {}
 func (*mount) Flush(context.Context) error { return nil }
+func (*mount) LookUpAhead([]string)        {}
 func (*mount) RemoveDeadSockets() error    { return nil }
 func (*mount) Cut(between func())          { between() }
 func (*mount) Abort()                      {}

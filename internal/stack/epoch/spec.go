@@ -25,6 +25,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 			return e.mountVolume(ctx, part, uid, release.Limits.DiskBytes)
 		},
 		RemoveDeadSockets: func() error { return e.mounts[app.Web].get().RemoveDeadSockets() },
+		LookUpAhead:       func(part app.Part, paths []string) { e.mounts[part].get().LookUpAhead(paths) },
 		CheckpointDue:     e.mounts[app.DB].churn.AwaitDue,
 		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
 		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post,

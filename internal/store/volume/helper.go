@@ -83,7 +83,7 @@ func (h *helper) run(started chan<- error) {
 	defer runtime.UnlockOSThread()
 	cmd := reexec.Command(helperName, strconv.Itoa(os.Getpid()))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: nodeDiedSignal, Setsid: true}
-	cmd.Env, cmd.Dir, cmd.Stderr = []string{"GOMAXPROCS=2"}, "/", os.Stderr
+	cmd.Env, cmd.Dir, cmd.Stderr = []string{fmt.Sprint("GOMAXPROCS=", parallelFetches)}, "/", os.Stderr
 	requests, inErr := cmd.StdinPipe()
 	replies, outErr := cmd.StdoutPipe()
 	err := errors.Join(inErr, outErr)

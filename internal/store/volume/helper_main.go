@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -20,6 +21,7 @@ import (
 const (
 	lastThreadPatience = 10 * time.Second
 	parallelSyncs      = 8
+	parallelFetches    = 8
 	fuseHandleType     = 0x81 // the kernel's FILEID_INO64_GEN
 )
 
@@ -88,29 +90,38 @@ func fetchAll(dir string, fetches []fetch) {
 	}
 	defer unix.Close(root)
 	_, _ = unix.Getxattr(dir, "user.any", nil) // once refused, the kernel does not ask before the first write
-	for _, f := range fetches {
-		how := unix.OpenHow{Flags: unix.O_PATH, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
-		fd, err := unix.Openat2(root, f.Path, &how)
-		if err != nil {
-			continue
-		}
-		defer unix.Close(fd)
-		var st unix.Stat_t
-		if f.Content && unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
-			if file, err := unix.Open(fdPath(fd), unix.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-				_ = unix.Fadvise(file, 0, maxHintBytes, unix.FADV_WILLNEED)
-				defer finishFetch(file, fd, st.Size)
+	var workers sync.WaitGroup
+	var taken atomic.Int64
+	for range min(parallelFetches, len(fetches)) {
+		workers.Go(func() {
+			for i := taken.Add(1); i <= int64(len(fetches)); i = taken.Add(1) {
+				fetchOne(root, fetches[i-1])
 			}
-		}
+		})
 	}
+	workers.Wait()
 }
 
-// finishFetch waits for a file's read-ahead and closes it. Both make the kernel doubt the
-// file's attributes, so it would ask for them again at the program's first stat.
-func finishFetch(file, pathFD int, sizeBytes int64) {
-	_, _ = unix.Pread(file, make([]byte, 1), max(min(sizeBytes, maxHintBytes)-1, 0))
+func fetchOne(root int, f fetch) {
+	how := unix.OpenHow{Flags: unix.O_PATH, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
+	fd, err := unix.Openat2(root, f.Path, &how)
+	if err != nil {
+		return
+	}
+	defer unix.Close(fd)
+	var st unix.Stat_t
+	if !f.Content || unix.Fstat(fd, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return
+	}
+	file, err := unix.Open(fdPath(fd), unix.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	_ = unix.Fadvise(file, 0, maxHintBytes, unix.FADV_WILLNEED)
+	_, _ = unix.Pread(file, make([]byte, 1), max(min(st.Size, maxHintBytes)-1, 0))
 	_ = unix.Close(file)
-	_ = unix.Fstat(pathFD, &unix.Stat_t{})
+	// The read and the close make the kernel doubt the attributes, so it would ask for them again at the program's first stat.
+	_ = unix.Fstat(fd, &st)
 }
 
 func fdPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }

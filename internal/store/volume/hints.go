@@ -15,6 +15,7 @@ const (
 	maxHints       = 128       // a backend that is saved has some 90 files open
 	maxHintBytes   = 256 << 10 // a file this small that is read at all is read ahead whole
 	maxHintPath    = 256
+	hintTrialWakes = 4 // and up to as many again
 	hintMinWakes   = 32
 	hintExtraWakes = 32 // at random, so that hints do not all lapse in one wake
 )
@@ -22,8 +23,8 @@ const (
 // hint is what is known of a path that a recent wake looked up, in vain or not.
 //
 // The mount cannot see a program use what the helper has fetched. So a path is
-// fetched for some wakes once two in a row have asked for it, and then left for
-// one wake, in which it must be asked for again.
+// fetched for a few wakes once a mount has asked for it, and then left for one
+// wake. If it is asked for again in that one, it is fetched for many more.
 type hint struct {
 	_         struct{} `cbor:",toarray"`
 	WakesLeft int      // 0: not fetched, and forgotten unless the next wake asks for it
@@ -33,6 +34,23 @@ type hint struct {
 type fetch struct {
 	Path    string
 	Content bool
+}
+
+// LookUpAhead has the kernel learn the paths, from the mount's root, that a program is about to open one after another. It does not block.
+func (m *Mounted) LookUpAhead(paths []string) {
+	var fetches []fetch
+	for _, name := range paths {
+		if m.fs.hints[name].WakesLeft == 0 {
+			fetches = append(fetches, fetch{Path: name})
+		}
+	}
+	m.fetch(fetches)
+}
+
+func (m *Mounted) fetch(fetches []fetch) {
+	if len(fetches) > 0 {
+		go func() { _ = askHelper(helperRequest{Dir: m.dir, Fetch: fetches}) }() // it only saves time
+	}
 }
 
 // learner turns one mount's first requests into the next one's hints.
@@ -69,7 +87,7 @@ func (l *learner) lookedUp(dir uint64, name string, number uint64) {
 			return
 		}
 		l.room--
-		var h hint
+		h := hint{WakesLeft: hintTrialWakes + rand.IntN(hintTrialWakes)}
 		if _, twice := l.before[name]; twice {
 			h.WakesLeft = hintMinWakes + rand.IntN(hintExtraWakes)
 		}

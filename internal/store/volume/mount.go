@@ -141,10 +141,9 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 	if fs.keepsTimes() {
 		go fs.watchIdleFiles()
 	}
-	if len(fetches) > 0 {
-		go func() { _ = askHelper(helperRequest{Dir: dir, Fetch: fetches}) }() // it only saves time
-	}
-	return &Mounted{dir: dir, fs: fs, deviceName: deviceName}, nil
+	m := &Mounted{dir: dir, fs: fs, deviceName: deviceName}
+	m.fetch(fetches)
+	return m, nil
 }
 
 func mountSource(nodePID int) string { return fmt.Sprintf("%s-%d", fileSystemType, nodePID) }
