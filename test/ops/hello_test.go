@@ -93,10 +93,10 @@ func TestProcessesThatAHandshakeRebuildsRunOnlyForARequest(t *testing.T) {
 		for pid == 0 {
 			c.Sleep("shop")
 			c.Eventually("its processes are gone", func() bool { return len(harness.Processes(id)) == 0 })
-			conn, err := tls.Dial("tcp", secure, config)
-			require.NoError(t, err)
-			require.NoError(t, conn.Close())
-			for began := time.Now(); pid == 0 && time.Since(began) < 5*time.Second; time.Sleep(time.Millisecond) {
+			for began := time.Now(); pid == 0 && time.Since(began) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
+				conn, err := tls.Dial("tcp", secure, config) // the first may come before the sleep is tidied up
+				require.NoError(t, err)
+				require.NoError(t, conn.Close())
 				pid = nodeProcess(id)
 			}
 			if require.Less(t, visits, 12, "no handshake has rebuilt it"); pid == 0 {
