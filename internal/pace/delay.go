@@ -37,12 +37,19 @@ func (s *Scheduler) DiskIsFull() bool {
 
 // WakeDelay returns how long a restore that began now would wait for its turn, the processors and the disk.
 func (s *Scheduler) WakeDelay() time.Duration {
+	delay, _ := s.WakeDelays()
+	return delay
+}
+
+// WakeDelays returns WakeDelay, and the part of it that is the machine's host's.
+func (s *Scheduler) WakeDelays() (delay, stolen time.Duration) {
 	if s == nil {
-		return 0
+		return 0, 0
 	}
 	if s.DiskIsFull() || s.outOfMemory() != nil {
-		return never
+		return never, 0
 	}
+	stolen = seconds(s.stealNow() * stolenWakeDelay.Seconds())
 	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -54,7 +61,7 @@ func (s *Scheduler) WakeDelay() time.Duration {
 			work += usualWakeCPU
 		}
 	}
-	return delay + d.timeFor(backlogWeight*backlog, now) + d.processors.delay(work) + time.Duration(s.steal.delay.Load())
+	return delay + d.timeFor(backlogWeight*backlog, now) + d.processors.delay(work) + stolen, stolen
 }
 
 // DiskDelay returns how long the disk would take over a wake if it had no other. It compares one node's disk with another's.

@@ -150,11 +150,11 @@ func (d *disk) openDoor(now time.Time) {
 		return
 	}
 	// Refusing frees a slow disk for those inside. Short processors pass with the burst, so they are waited for.
-	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost*(1-d.speed.pressure), now), leastHold)
+	full, longestHold := d.isFull(now), max(answerWithin-d.timeFor(heavyCost*(1-d.ownSpeed.pressure), now), leastHold)
 	if full {
 		d.fullAt = now
 	}
-	if now.Sub(d.speed.stalledAt) < stallHold || now.Sub(d.fullAt) > leastHold && d.timeFor(usualWakeCost, now) < SlowDisk {
+	if now.Sub(d.ownSpeed.stalledAt) < stallHold || now.Sub(d.fullAt) > leastHold && d.timeFor(usualWakeCost, now) < SlowDisk {
 		longestHold = max(longestHold, stallHold)
 	}
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {

@@ -11,6 +11,19 @@ import (
 type processors struct {
 	count    int
 	pressure func() float64
+	steal    func() float64
+}
+
+// shortage is pressure, and counts the wait for the machine's host too, which the kernel's figure leaves out.
+// That does little harm until it is half of the work, and soon explains every brief silence of the disk.
+func (p processors) shortage() float64 { return max(p.pressure(), min(2*p.steal()-1, 1)) }
+
+// Shortage returns how far, from 0 to 1, a lack of processors may explain what looks like a slow disk.
+func (s *Scheduler) Shortage() float64 {
+	if s == nil {
+		return 0
+	}
+	return s.disk.processors.shortage()
 }
 
 // delay returns how long so much work keeps others from the processors. While they have room, that is no time.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -37,7 +39,35 @@ func TestAWakeIsDelayedWhileTheHostKeepsTheProcessorsWaiting(t *testing.T) {
 		require.Zero(t, delayAfter(3, 150, 0), "old steal is no matter")
 		require.Less(t, delayAfter(10, 0, 1), 50*time.Millisecond, "nor is a tick on an idle machine")
 		require.Less(t, delayAfter(10, 700, 70), 50*time.Millisecond, "nor a little on a busy one")
+		work, stolen = work+50, stolen+400
+		write()
+		require.Greater(t, s.WakeDelay()-idle, 50*time.Millisecond, "a wake sees what has begun since the last beat")
 		require.Greater(t, delayAfter(4, 150, 300), 200*time.Millisecond)
 		require.Less(t, delayAfter(6, 150, 0), 50*time.Millisecond)
+	})
+}
+
+func TestStealIsNoReasonToBlameTheDiskAndRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTwoSlots()
+		s.disk.processors.steal = func() float64 { return 2.5 }
+		var requests sync.WaitGroup
+		for range 30 {
+			requests.Go(func() {
+				if done, err := s.AdmitRequest(t.Context(), "app"); assert.NoError(t, err) {
+					slowFaults(t.Context(), s, "app", 150, 8*time.Millisecond)
+					done()
+				}
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
+		requests.Wait()
+		require.Less(t, s.DiskDelay(), SlowDisk/10)
+		require.Zero(t, s.Prices().Pressure, "the pager is told what it was")
+
+		go slowFaults(t.Context(), s, "app", 1, 10*time.Second)
+		time.Sleep(10 * time.Second)
+		require.Greater(t, s.DiskDelay(), SlowDisk, "a disk that hangs still shows")
+		time.Sleep(time.Second)
 	})
 }

@@ -46,9 +46,12 @@ type Ask struct {
 	Request uint64 `cbor:"71,keyasint,omitempty"`
 	// OwnerSilent says that the replica which searches has given up waiting for the owner.
 	OwnerSilent bool `cbor:"72,keyasint,omitempty"`
+	// Entry, if set, is the node that will send the request once it is told where.
+	Entry peer.ID `cbor:"80,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 
+	isRelayed   bool      // by another replica
 	isOffer     bool      // to a standby, which may decline it
 	wasDeclined bool      // by one
 	searchBegan time.Time // by this node's clock, if it searches
@@ -130,7 +133,7 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 	if isSite, err := m.servesSite(ctx, ask); isSite {
 		return reply{Answer: m.answerHere(ask.ID)}, err
 	}
-	got, err := m.offerToStandby(ctx, ask, epoch, m.Pace.WakeDelay)
+	got, err := m.offerWake(ctx, ask, epoch, m.wakeSigns)
 	if refusalOf(err) == 0 {
 		return got, err
 	}
@@ -142,6 +145,7 @@ func (m *Manager) answerHere(id app.ID) Answer { return Answer{Node: m.self, Rep
 
 func (m *Manager) wakeHere(ctx context.Context, ask Ask, epoch uint64) (reply, error) {
 	answer := m.answerHere(ask.ID)
+	m.tellEntry(ask)
 	pass, got, err := m.admit(ctx, ask, epoch, false)
 	if errors.Is(err, ErrHealthy) {
 		answer.Health = true

@@ -48,7 +48,7 @@ func (s *session) onceSleepHangs(ctx context.Context, asked time.Time, giveWay f
 			if now.Starved = max(now.Starved, oversleep(ctx, compareEvery)); ctx.Err() != nil || s.view().Forced {
 				return
 			}
-			now.Pressure, now.Delay, now.Waited = max(now.Pressure, m.Pace.Prices().Pressure), m.Pace.DiskDelay(), time.Since(asked)
+			now.Pressure, now.Delay, now.Waited = max(now.Pressure, m.Pace.Shortage()), m.Pace.DiskDelay(), time.Since(asked)
 			if now.SlowerThan() > 0 {
 				go func() { _, _ = m.Pace.ProbedDiskDelay(ctx) }() // it may hang, and counts meanwhile
 			}
@@ -118,7 +118,7 @@ func (s *session) watchDisk() {
 		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= bulkBytes)
 		now.Bulk = s.disk.bulk
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
-			now.Delay, now.Pressure = m.Pace.DiskDelay(), m.Pace.Prices().Pressure
+			now.Delay, now.Pressure = m.Pace.DiskDelay(), m.Pace.Shortage()
 		}
 		if s.disk.probes.due(s) || now.SlowerThan() > 0 {
 			log.Probe()

@@ -78,6 +78,9 @@ func (m *Manager) awaitSilence(ctx context.Context, node peer.ID, patience time.
 }
 
 func (m *Manager) stretch(node peer.ID, patience time.Duration) time.Duration {
+	if patience == home.PatienceWithImage && m.isListedDown(node) {
+		return home.PatienceListedDown
+	}
 	return home.Stretch(patience, m.silences.LongestStall(node))
 }
 
@@ -136,6 +139,7 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 	if err := m.awaitReadable(ctx, request.Ask.ID); err != nil {
 		return reply{}, declined(err)
 	}
+	request.Ask.isRelayed = true
 	if request.Revision != 0 {
 		hearing, cancel := context.WithTimeout(ctx, sealNewsTimeout)
 		m.awaitRevision(hearing, request.Ask.ID, request.Revision)

@@ -60,6 +60,8 @@ Nine machines played 540 wakes, with the rule on in every other 7 s.
 
 With the rule always on, [fifteen machines](../runs/fleet-share-on-machines.md) met busier hosts, and 14 of 67 wakes on homes with steal over 1 were still late.
 
+[A later entry](choosing-a-node.md) lowers that threshold, and weighs what follows.
+
 **Left.** A host that becomes busy during the wake, as in one of those three; a standby that is no better; an idle machine, which has no steal to show; and awake stacks, which stay and were up to 433 ms late.
 Waking on both and keeping the first would need two claims, of which the loser has already spent its images. A third copy of the images would give a third choice, for half as much disk again.
 

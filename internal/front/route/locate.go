@@ -99,12 +99,12 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask, be
 			unasked, waiting = unasked[1:], waiting+1
 			go func() {
 				asking, answered := context.WithCancel(ctx)
-				delay := pingAfter
-				if r.silences.Exceeds(node, pingTimeout) {
+				delay, silent := pingAfter, r.SeemsSilent(node)
+				if silent {
 					delay = 0
 				}
 				watchdog := time.AfterFunc(delay, func() {
-					if r.stalls(asking, node) {
+					if silent || r.stalls(asking, node) {
 						stalled <- struct{}{}
 					}
 				})
@@ -129,6 +129,11 @@ func (r *Router) askReplicas(ctx context.Context, guess *Home, ask stack.Ask, be
 		}
 	}
 	return stack.Answer{}, 0, failure
+}
+
+// SeemsSilent reports whether a node is listed as down, or has left a ping unanswered. It asks nobody.
+func (r *Router) SeemsSilent(node peer.ID) bool {
+	return r.silences.Exceeds(node, pingTimeout) || r.isDown != nil && r.isDown(node)
 }
 
 // stalls watches a node that has been asked, and reports true once it is time to ask

@@ -67,7 +67,8 @@ type Router struct {
 	directory Directory
 	replicas  Replicas
 	silences  *peer.Silences
-	suffix    string // ".DOMAIN"
+	isDown    func(peer.ID) bool // may be nil
+	suffix    string             // ".DOMAIN"
 	homes     *lru.Cache[string, *Home]
 
 	domains                  *lru.Cache[string, *domainOwner]
@@ -84,6 +85,9 @@ func New(dir Directory, replicas Replicas, domain string) *Router {
 		suffix: "." + CanonicalHost(domain), homes: homes, domains: domains,
 	}
 }
+
+// UseHealth spares the first request through each entry its wait for a node that is listed as down. Call it before the router is used.
+func (r *Router) UseHealth(isDown func(peer.ID) bool) { r.isDown = isDown }
 
 // Home is where an app was last found.
 type Home struct {

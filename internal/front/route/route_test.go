@@ -132,6 +132,18 @@ func TestASearchThatRunsOutOfTimeTellsWhyItsTriesFailed(t *testing.T) {
 	})
 }
 
+func TestNoRequestWaitsForANodeThatIsListedAsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{nodes: map[peer.ID]replica{1: {silent: true}}}
+		router, began := route.New(f, f, "localhost"), time.Now()
+		router.UseHealth(func(node peer.ID) bool { return node == 1 })
+		home, _, err := router.Locate(t.Context(), &route.Home{App: directory.App{ID: "shop.1", Replicas: []peer.ID{1, 2, 3}}, Node: 1}, stack.Ask{})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, home.Node)
+		require.Zero(t, time.Since(began))
+	})
+}
+
 func TestOnlyTheFirstRequestWaitsForASilentNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		entry := directory.App{ID: "shop.1", Replicas: []peer.ID{1, 2, 3}}

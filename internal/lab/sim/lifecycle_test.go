@@ -89,6 +89,9 @@ type lifeCycleRun struct {
 	starved     [5]atomic.Bool  // of processor time
 	probeTime   [5]atomic.Int64 // of each disk, as a time.Duration
 	diskFree    [5]atomic.Int64
+
+	stealPercent [5]atomic.Int64
+	listedDown   [5]atomic.Bool
 }
 
 func managerOf(p *sim.Process) *stack.Manager {
@@ -142,7 +145,10 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 	manager := stack.New(stack.Options{
 		Peers: peers, Groups: p.Groups, Ledgers: ledgersOf(p), Runner: parts, Bundles: parts, Standby: parts, Logger: p.Logger,
 		DiskFree: func(node peer.ID) int64 { return l.diskFree[node].Load() },
-		Pace: pace.New(pace.Options{Probe: func() error {
+		IsDown:   func(node peer.ID) bool { return l.listedDown[node].Load() },
+		Pace: pace.New(pace.Options{Steal: func() float64 {
+			return float64(l.stealPercent[p.ID].Load()) / 100
+		}, Probe: func() error {
 			wait.For(p.Ctx, time.Duration(l.probeTime[p.ID].Load()))
 			return nil
 		}, Pressure: func() float64 {

@@ -17,6 +17,8 @@ const (
 	PatienceAsleep    = time.Second             // a cold start
 	patienceAwake     = 1500 * time.Millisecond // a cold start, and the requests in flight
 
+	// PatienceListedDown replaces PatienceWithImage for a node that its neighbours have given up. It may just have come back.
+	PatienceListedDown = 25 * time.Millisecond
 	// PatienceSoleHolder is for an owner whose images no other replica has. A quick boot still fits into a request's hold.
 	PatienceSoleHolder = 3 * time.Second
 	// StartSkew is how long after its own start a node expects that owner to start too. It leaves half of a takeover's 10 s.

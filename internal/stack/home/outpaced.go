@@ -40,6 +40,10 @@ const (
 	bulkStandstill = 7 * time.Second
 	// Among swamped disks that are alike, a step has taken the home 9 s. One that is further behind than this hangs.
 	swampedStandstill = 10 * time.Second
+	// Steal is measured and not forecast, so a smaller lead than a disk's will do: the cost of the move, or a quarter of it.
+	leastGain, stealMargin = 40 * time.Millisecond, 4
+	// Below leastStolen few standbys could lead by that much, so asking would only cost time.
+	leastStolen = 60 * time.Millisecond
 	// slowCommit is a lag that no quick disk keeps up, although one is often the last of three.
 	slowCommit = 15 * time.Millisecond
 	// A node that waits this long for a processor lags whatever its disk does, by up to so many such waits.
@@ -57,6 +61,7 @@ func (s Stake) Patience() time.Duration { return bars[s].patience }
 type Signs struct {
 	Stake  Stake
 	Delay  time.Duration // that this node is expected to add to a wake
+	Stolen time.Duration // the part of that which is due to the machine's host; known only of a stack that sleeps
 	Waited time.Duration // by requests, for this node, so far
 
 	// These two are known only where a move would cost a boot.
@@ -79,6 +84,8 @@ func (s Signs) SlowerThan() time.Duration {
 	case s.Starved >= starvation && max(s.Lag, delay) < waitsPerStep*s.Starved: // a boot would only add to the load
 	case s.Lag >= slowCommit: // the log has made the comparison
 		return anyDelay
+	case s.Stolen >= leastStolen:
+		return delay - max(leastGain, (delay-s.Stolen)/t.factor+s.Stolen/stealMargin)
 	case delay >= t.slowness:
 		return delay / t.factor
 	}
