@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
+	"tidewell/internal/lab/sim"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/home"
 )
@@ -109,4 +110,28 @@ func TestAnEntryHearsOfAnotherHomeDuringTheWake(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Offers and wrong listings only decide who tries, so all of the life cycle's promises hold under them.
+func TestLifeCycleUnderChangingSteal(t *testing.T) {
+	scenario{seeds: 3, run: func(t *testing.T, w *sim.World) int {
+		l := newLifeCycleRun(t, w, 3)
+		defer l.stop()
+		l.client("host", func(p caller) {
+			var percent int64
+			if p.Chance(0.5) {
+				percent = 300
+			}
+			l.stealPercent[p.ID].Store(percent)
+			l.listedDown[p.ID].Store(p.Chance(0.3))
+		})
+		for i := range 2 {
+			l.client(fmt.Sprint("database", i), func(p caller) { l.useDatabase(p) })
+			l.client(fmt.Sprint("cache", i), l.useCache)
+		}
+		l.storm(true, l.useDatabase)
+		l.expectDormancy()
+		l.expectAsleep()
+		return l.count()
+	}}.check(t)
 }
