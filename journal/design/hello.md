@@ -1,6 +1,6 @@
-# Reading at the TLS hello
+# A head start at the TLS hello
 
-Topic: Speed under load. Reading starts at the TLS hello. Stands: yes; no gain has been shown.
+Topic: Speed under load. A stack's processes are rebuilt from the TLS hello on, and only the claim waits for the request. Stands: yes.
 
 **Problem.** Over HTTPS the hello names the app a round trip or two before the request. That time, 20 to 100 ms on a real network, was unused. Nothing may run or be spent in it:
 the request may be a health check, or never come.
@@ -8,12 +8,36 @@ the request may be a health check, or never come.
 | Option | Verdict |
 |---|---|
 | Advise the kernel to read the files | Images are read past the page cache, so it would bring nothing |
-| Begin the session and rebuild the processes, and put off only the claim | It would hide the rebuild too, about 20 ms. But a session that may never claim is a new state for sleeps, moves, offers and health checks, and each scanner's hello would cost a rebuild. Not built |
-| Look the app up, connect to its home, load its log, open its images and read their working sets | Chosen. The open image waits 2 s for the wake to take it |
+| Look the app up, connect to its home, load its log, open its images and read their working sets | Released in `53947997`, and now removed: [it gained 1 to 2 ms](#reading-alone) |
+| Wake the stack outright | A monitor's call or a scanner's would then keep it awake |
+| **Rebuild the processes, and put off only the claim** | Chosen |
 
-An uptime monitor would make a node read 10 MB at every check, so a stack is read early once in each sleep.
+We first turned the last one down, since a session that may never claim seemed a new state for sleeps, moves, offers and health checks. It need not be one. A rebuild already runs beside the claim, and waits for it at every step that could be seen.
+So a **head start** is a session that the stack's life does not know of. A claim takes it over if it rests on exactly the same state and wants the same parts. Any other claim first waits until it is gone, and after a second it goes by itself.
+The home also has the other replicas load the log, so its connections to them are open for the claim.
 
-**What it gains.** Little on one machine. Three nodes on two cores with Linux 6.18, the example app, and 30 ms between the handshake and the request, which is not counted.
+| What it could cost | Bound |
+|---|---|
+| A rebuild for each call of a monitor | One head start in each sleep |
+| Sandboxes and memory for requests that never come | Four at a time on a node, each within a promise of memory |
+| A turn among the node's rebuilds, while a database waits for its volume | It gives the turn up there |
+| Work on a home that will offer the wake to its standby | None begins while the home expects a long delay |
+| An `alarm` that falls due between the rebuild and the request | It is late by that wait, as by a slow claim's |
+
+**Own gain.** The time for which the request is held, in ms: medians of 6 to 8 wakes a side, in turns, with and without any word at the hello. Three nodes shared four cores, with heaps of 512 MB to 1 GB. The client paused between the handshake and the request.
+
+| Pause | Node | Python | Go | The claim |
+|---|---|---|---|---|
+| 2 ms | 29 → 26 | 31 → 28 | 27 → 25 | 3.5 → 4.0 |
+| 30 ms | 32 → 13 | 33 → 13 | 28 → 15 | 3.4 → 1.8 |
+
+So it hides the whole rebuild from a client that is 20 ms away, and a few ms from a benchmark's. What is left is the claim, the database's files and the timers. The whole wait varied by more than the gain: Node's was 104 → 109 with the long pause.
+
+**Test.** `TestProcessesThatAHandshakeRebuildsRunOnlyForARequest`.
+
+## Reading alone
+
+That gained little on one machine. Three nodes on two cores with Linux 6.18, the example app, and 30 ms between the handshake and the request, which is not counted.
 Wakes alternated between a hello with the app's name and one with another. Quartiles, in ms:
 
 | Disk | Wakes a side | Named | Not named |
