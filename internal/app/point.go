@@ -29,6 +29,7 @@ type Cause string
 const (
 	AfterWrites   Cause = "writes"
 	AtSleep       Cause = "sleep"
+	AfterNoise    Cause = "noise" // AtSleep, if only probes, crawlers or monitors had come
 	Marked        Cause = "mark"
 	BeforeDeploy  Cause = "before deploy"
 	AfterDeploy   Cause = "after deploy"
@@ -39,7 +40,9 @@ const (
 )
 
 // IsRoutine reports whether nobody has asked for such a point, and it undoes no verb.
-func (c Cause) IsRoutine() bool { return c == AfterWrites || c == AtSleep || c == AfterDeploy }
+func (c Cause) IsRoutine() bool {
+	return c == AfterWrites || c == AtSleep || c == AfterNoise || c == AfterDeploy
+}
 
 // Rank says what may drop a point before its time.
 type Rank int

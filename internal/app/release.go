@@ -78,6 +78,9 @@ type Release struct {
 	HealthPath string     `cbor:"12,keyasint,omitempty" json:"health_path,omitempty"`
 	Schedules  []Schedule `cbor:"13,keyasint,omitempty" json:"schedules,omitempty"`
 
+	// Refuse has rules for the paths that the platform answers itself: see Refuses.
+	Refuse []string `cbor:"261,keyasint,omitempty" json:"refuse,omitempty" level:"7"`
+
 	// These are set by WithOff.
 	Off          []Activity `cbor:"130,keyasint,omitempty" json:"off,omitempty" level:"5"`
 	OffWorkers   []Worker   `cbor:"131,keyasint,omitempty" json:"off_workers,omitempty" level:"5"`

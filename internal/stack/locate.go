@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
+	"tidewell/internal/stack/noise"
 )
 
 const locateCall = "stack.locate"
@@ -46,6 +47,8 @@ type Ask struct {
 	Request uint64 `cbor:"71,keyasint,omitempty"`
 	// OwnerSilent says that the replica which searches has given up waiting for the owner.
 	OwnerSilent bool `cbor:"72,keyasint,omitempty"`
+	// Sender is that of an HTTP request.
+	Sender noise.Sender `cbor:"80,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 

@@ -10,6 +10,8 @@ type notes struct {
 	moving   bool        // see MoveTo
 	expected bool        // its images have been read early in this sleep
 	prepared uint64      // the epoch that was saved for a reboot
+
+	noiseSleep noiseSleep
 }
 
 func (m *Manager) notesOn(id app.ID) notes {

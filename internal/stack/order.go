@@ -116,8 +116,8 @@ func (v Visit) LostKeys() error { return v.user.LostKeys() }
 // InUse reports whether anyone is inside the visit's epoch.
 func (v Visit) InUse() bool { return v.user.view().Inside > 0 }
 
-// HasAnswered reports whether a request or tunnel has ended in the visit's epoch.
-func (v Visit) HasAnswered() bool { return v.user.answered.Load() }
+// HasAnswered reports whether a request or tunnel has ended in the visit's epoch, noise aside.
+func (v Visit) HasAnswered() bool { return v.user.visited.Load() }
 
 // SealForGood commits a last seal, which a later epoch would fence, and after which none begins.
 func (v Visit) SealForGood(ctx context.Context) error {

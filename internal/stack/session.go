@@ -27,7 +27,7 @@ type session struct {
 	number   life.Task
 	cause    string
 	firstAsk *Ask                // which claimed
-	lastAsk  atomic.Pointer[Ask] // of the last visit to leave, health checks aside
+	lastAsk  atomic.Pointer[Ask] // of the last visit to leave, noise aside
 	// handedOver is that of the ask which claimed.
 	handedOver bool
 	// A node's claims on one revision have consecutive nonces, so that one withdrawal covers them all.
@@ -42,6 +42,7 @@ type session struct {
 	firing   sync.Mutex
 	wakes    sessionWakes
 	answered atomic.Bool                   // a pass is done
+	visited  atomic.Bool                   // one that was no noise is
 	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
 	yielder  atomic.Pointer[yielder]
 	drafting atomic.Bool

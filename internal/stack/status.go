@@ -172,8 +172,10 @@ func (s *session) describe(status *Status) {
 		status.AwakeBecause = fmt.Sprintf("open requests, tunnels or commands: %d (%s)", view.Inside, s.occupants())
 	case view.KeptAwake != "":
 		status.AwakeBecause = view.KeptAwake
+	case view.LastVisited.IsZero():
+		status.AwakeBecause = fmt.Sprintf("only probes, crawlers or monitors have come, the last %v ago; it sleeps again shortly", view.IdleFor(time.Now()).Round(time.Second))
 	default:
-		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", view.IdleFor(time.Now()).Round(time.Second), status.Release.Idle)
+		status.AwakeBecause = fmt.Sprintf("last used %v ago; it sleeps after %v", time.Since(view.LastVisited).Round(time.Second), status.Release.Idle)
 		if last := s.lastVisit(); last != "" {
 			status.AwakeBecause += "; last visit: " + last
 		}

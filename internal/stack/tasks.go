@@ -58,13 +58,18 @@ func (s *session) endWithTenure() {
 func (s *session) setIdle() {
 	release, _ := s.State().Release()
 	idle := cmp.Or(max(release.Idle, 0), app.DefaultIdle)
-	s.resident.tell(life.IdleSet{Epoch: s.number, Idle: idle + idle/10240*time.Duration(s.Nonce%1024)})
+	s.resident.tell(life.IdleSet{Epoch: s.number, Idle: idle + idle/10240*time.Duration(s.Nonce%1024), AfterNoise: idleAfterNoise(idle)})
 }
 
 func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 	instance := s.Running()
 	if instance == nil {
 		return nil
+	}
+	if turn.Early {
+		if err := s.checkEarlySleep(instance); err != nil {
+			return err
+		}
 	}
 	if turn.UnlessBusy {
 		if reason := instance.Busy(ctx); reason != "" {
@@ -99,6 +104,7 @@ func (s *session) save(ctx context.Context, save life.Save) error {
 	} else if save.Unasked {
 		ctx = host.WithPatience(ctx)
 	}
+	s.OnlyNoise.Store(save.AfterNoise)
 	err := s.Save(ctx, save.Stop, save.Hurried)
 	if err != nil && (save.Unasked || save.Hurried) && ctx.Err() == nil {
 		s.manager.Logger.Warn("stack could not be saved", "stack", s.ID, "error", err)
@@ -119,7 +125,7 @@ func (s *session) tearDown(sealed bool) error {
 	s.TearDown(func() {
 		if endCopy(); sealed {
 			m.Keeper.AfterSeal(s.ID, state)
-			m.note(s.ID, func(n *notes) { n.expected = false })
+			m.note(s.ID, func(n *notes) { n.expected = false; s.noteSleep(n) })
 			return
 		}
 		if s.outcome = Unavailable(cause); !errors.Is(cause, ledger.ErrOutdated) {

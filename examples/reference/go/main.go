@@ -183,10 +183,10 @@ func main() {
 	}
 	identity := answer{Boot: rand.Text(), BootMS: time.Since(started).Milliseconds()}
 	for pattern, handler := range map[string]func(*http.Request, *answer) error{
-		"POST /route/{route}": s.visit,
-		"POST /seed":          s.seed,
-		"GET /audit":          s.audit,
-		"GET /ping":           func(*http.Request, *answer) error { return nil },
+		"/route/{route}": s.visit,
+		"POST /seed":     s.seed,
+		"GET /audit":     s.audit,
+		"GET /ping":      func(*http.Request, *answer) error { return nil },
 	} {
 		http.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			a := identity

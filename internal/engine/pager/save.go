@@ -110,7 +110,7 @@ func (p *Plan) openSources() (sources []source, err error) {
 func (p *Plan) writePages(ctx context.Context, w *image.Writer, sources []source) (image.Content, error) {
 	l := layout{Version: layoutVersion}
 	if p.showDraft(w, sources); p.prev != nil && !p.isOfRunning {
-		p.prev.passOn(&l)
+		p.prev.passOn(&l, p.AfterNoise)
 		defer p.prev.recordHeirs(sources)
 	}
 	memories := make([]image.Memory, len(p.spaces)+len(p.objects))

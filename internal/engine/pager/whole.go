@@ -171,7 +171,11 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 }
 
 // passOn gives the next image's layout what the wakes have shown so far.
-func (p *Pager) passOn(next *layout) {
+func (p *Pager) passOn(next *layout, afterNoise bool) {
+	if afterNoise {
+		next.Wakes, next.WholeWakes, next.Toll = p.layout.Wakes, p.layout.WholeWakes, p.layout.Toll
+		return
+	}
 	next.Wakes, next.WholeWakes = p.layout.Wakes+1, p.layout.WholeWakes
 	if p.isWhole() {
 		next.WholeWakes++

@@ -39,13 +39,15 @@ type Lesson struct {
 	Rewritten map[uint64]bool
 	// Pending reports whether a stored page never came in. The others may have been used without a fault.
 	Pending func(page uint64) bool
+	// IsNoise says that no visitor came. Such a wake adds pages, and changes only what its like have added.
+	IsNoise bool
 }
 
 // Learn returns the working set of next, which was restored as old.
 func (l Lesson) Learn(old, next *image.Memory, draws *rand.Rand) (hot []image.HotPage) {
 	keep := func(page uint64, r record) {
 		if r.chance >= worthListing {
-			r.installed = !r.isDueForTrial(draws)
+			r.installed, r.ofNoise = !r.isDueForTrial(draws), l.IsNoise
 			hot = append(hot, r.hotPage(page, next))
 		}
 	}
@@ -60,6 +62,9 @@ func (l Lesson) Learn(old, next *image.Memory, draws *rand.Rand) (hot []image.Ho
 		written := stored && wasStored && (now.ID != was.ID || l.Rewritten[h.Page]) && !unprotected
 		switch {
 		case wasStored && !stored:
+			continue
+		case l.IsNoise && !r.ofNoise:
+			hot = append(hot, r.hotPage(h.Page, next))
 			continue
 		case touched || written:
 			r.chance, r.behind = r.chance+(1-r.chance)*learning, touched && !early || !touched && r.behind

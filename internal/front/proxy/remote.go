@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/line"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/stack"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	hintedHeader = "Tidewell-Hinted"
 	// overloadHeader marks a home's refusal for line.ErrOverloaded.
 	overloadHeader = "Tidewell-Overloaded"
+	// blockedHeader stands for the outcome Blocked, which an earlier release's entry would turn into a 502.
+	blockedHeader = "Tidewell-Blocked"
 )
 
 // localPorts returns how many connections this machine can have to one address.
@@ -77,6 +80,9 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	}
 	defer resp.Close()
 	outcome := Outcome(resp.Header.Get(ErrorHeader))
+	if resp.Header[blockedHeader] != nil {
+		outcome = Blocked
+	}
 	if outcome != "" {
 		resp.Discard()
 	}
@@ -84,6 +90,8 @@ func (p *Proxy) sendToHome(hold context.Context, x *exchange) error {
 	case "":
 	case misdirected:
 		return notSent{errMisdirected}
+	case Blocked:
+		return notSent{stack.ErrBlocked}
 	case Refused:
 		if resp.Header[overloadHeader] != nil {
 			return notSent{line.ErrOverloaded}

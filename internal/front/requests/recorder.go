@@ -3,6 +3,7 @@ package requests
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ func (r *Recorder) Answered(id app.ID, request Request) { r.local.addRequest(id,
 // Unanswered logs a request that entered here, and got no response from its app.
 func (r *Recorder) Unanswered(id app.ID, replicas []peer.ID, request Request) {
 	more := batch{replicas: replicas}
-	if request.Status != StatusAbandoned {
+	if request.Status != StatusAbandoned && request.Status != http.StatusForbidden { // that is by the owner's rule
 		more.refused = 1
 	}
 	r.outward.addRequest(id, &request, more)

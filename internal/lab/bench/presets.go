@@ -37,6 +37,10 @@ var presets = map[string]struct{ full, quick string }{
 		"nodes=4 node-cores=6 runtimes=node stacks=6 heap-mb=512 db-mb=16 cache-mb=8 idle=0s rest=200ms wakes=240",
 		"wakes=48",
 	},
+	"noise": {
+		"stacks=12 heap-mb=128 db-mb=16 cache-mb=8 window=20m",
+		"stacks=3 heap-mb=16 db-mb=1 cache-mb=1 train=0 idle=0s follow=1s window=20s",
+	},
 	"far": {
 		"nodes=100 runtimes=node stacks=6 heap-mb=8 db-mb=1 cache-mb=1 train=1 rest=300ms wakes=72",
 		"wakes=36",

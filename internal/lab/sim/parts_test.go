@@ -265,6 +265,7 @@ func (p *part) start(name app.Part) (err error) {
 }
 
 func (i *instance) Dial(_ context.Context, name app.Part) (net.Conn, error) { return i.part(name), nil }
+func (*instance) AttendNoise() func()                                       { return func() {} }
 func (*instance) EndSurvey()                                                {}
 func (*instance) Attend(string) func()                                      { return func() {} }
 func (*instance) Busy(context.Context) string                               { return "" }

@@ -35,6 +35,8 @@ type Epoch struct {
 	Unwell atomic.Bool
 	// WakeBytes were faulted in before the first answer.
 	WakeBytes atomic.Int64
+	// OnlyNoise says that no visitor has come, so that the save is to keep what earlier wakes have shown.
+	OnlyNoise atomic.Bool
 	// Meter counts what the epoch costs.
 	Meter usage.Meter
 

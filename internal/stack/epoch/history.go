@@ -216,7 +216,9 @@ func (e *Epoch) checkClock(cause app.Cause) (confirmed bool) {
 func (e *Epoch) editAtSeal() *ledger.Edit {
 	var cause app.Cause
 	if e.State().DiffersFromNewestPoint() {
-		cause = app.AtSleep
+		if cause = app.AtSleep; e.OnlyNoise.Load() && e.tenure.Level() >= format.Seven {
+			cause = app.AfterNoise
+		}
 	}
 	edit, _ := e.planEditWhile(true, cause, "")
 	return edit

@@ -22,11 +22,10 @@ type Room struct {
 	BundleBytes func(digests []string) int64
 }
 
-// byWorth orders points by how late they go: by rank, and then the newest first.
+// byWorth orders points by how late they go: by rank, and then as noiseLast does.
 // The ways back from so many of the last restores count as a rewind's, since each may hold all of both volumes.
 func byWorth(points []Point, restores int) []Point {
-	points = slices.Clone(points)
-	slices.Reverse(points)
+	points = noiseLast(points)
 	for i, p := range points {
 		if p.Cause == app.BeforeRestore && restores > 0 {
 			points[i].Cause = app.BeforeRewind

@@ -17,20 +17,44 @@ const (
 
 // Outlived lists the points that go at this time. A point's age counts from the next one,
 // since until then it may have been the present: an app that slept for a year can still undo today's write.
+// Points that follow noise fill the gaps between the others, and take the place of none.
 func Outlived(points []Point, now time.Time, keepFor time.Duration) (ids []uint64) {
 	var kept []Point
 	for i, p := range points {
-		until := now
-		if i+1 < len(points) {
-			until = points[i+1].Time()
+		isNeighbour := func(other Point) bool { return p.Cause == app.AfterNoise || other.Cause != app.AfterNoise }
+		next := func(counts func(Point) bool) time.Time {
+			if at := slices.IndexFunc(points[i+1:], counts); at >= 0 {
+				return points[i+1+at].Time()
+			}
+			return now
 		}
-		if age := now.Sub(until); age > keepFor || p.Cause.IsRoutine() && len(kept) > 0 && until.Sub(kept[len(kept)-1].Time()).Abs() < age/agePerGap {
+		until, isRedundant := next(isNeighbour), false
+		for _, before := range slices.Backward(kept) {
+			if isNeighbour(before) {
+				isRedundant = until.Sub(before.Time()).Abs() < now.Sub(until)/agePerGap
+				break
+			}
+		}
+		if now.Sub(next(func(Point) bool { return true })) > keepFor || p.Cause.IsRoutine() && isRedundant {
 			ids = append(ids, p.ID)
 		} else {
 			kept = append(kept, p)
 		}
 	}
 	return ids
+}
+
+// noiseLast returns the points from the newest to the oldest, but those that follow noise after all others, unless one is the newest.
+func noiseLast(points []Point) (ordered []Point) {
+	var noise []Point
+	for i, p := range slices.Backward(points) {
+		if p.Cause == app.AfterNoise && i < len(points)-1 {
+			noise = append(noise, p)
+		} else {
+			ordered = append(ordered, p)
+		}
+	}
+	return append(ordered, noise...)
 }
 
 // NotForArchive is Outlived for an app without history. It keeps only the newest point and those that uploads build on, and no mark.
@@ -53,8 +77,8 @@ func Unneeded(points []Point, bases []uint64) []Point {
 // The recent releases count, whether points name them or not.
 func (s State) beyondBounds(points []Point) (excess []Point) {
 	var spared, others []Point
-	for i, p := range slices.Backward(points) {
-		if p.Cause.Rank() > app.Automatic || i == len(points)-1 {
+	for i, p := range noiseLast(points) {
+		if p.Cause.Rank() > app.Automatic || i == 0 {
 			spared = append(spared, p)
 		} else {
 			others = append(others, p)

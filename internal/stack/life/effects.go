@@ -66,6 +66,8 @@ type (
 		Task Task
 		// UnlessBusy has it fail with Busy if the stack has work of its own.
 		UnlessBusy bool
+		// Early says that it would not sleep yet, had its visits not all been noise.
+		Early bool
 	}
 	// Clear hurries what would be in the way of a freeze, and waits until that has gone.
 	Clear struct {
@@ -89,6 +91,8 @@ type (
 		Task Task
 		// Stop is that of Order. Hurried says that visits wait meanwhile, and Unasked that no order needs it.
 		Stop, Hurried, Unasked bool
+		// AfterNoise says that the epoch has had no other visits.
+		AfterNoise bool
 	}
 	// Thaw undoes whatever the last Save did.
 	Thaw struct {

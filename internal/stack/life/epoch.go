@@ -26,13 +26,16 @@ type epoch struct {
 	since   time.Time // of the phase
 	refusal error     // of every visit, after a claim that has failed or is stuck
 
-	entries       uint64 // counts the visits that were let in
-	uses          uint64 // counts those that have put the idle sleep off
-	lastUsed      time.Time
-	heraldedUntil time.Time
-	idle          time.Duration
-	idleFrom      time.Time // no idle sleep is tried before
-	keptAwake     string    // why the last one failed
+	entries        uint64 // counts the visits that were let in
+	uses           uint64 // counts those that have put the idle sleep off
+	lastUsed       time.Time
+	lastNoise      time.Time // zero if none has come since the last use
+	visited        bool      // it has had a use that was no noise
+	heraldedUntil  time.Time
+	idle           time.Duration
+	idleAfterNoise time.Duration
+	idleFrom       time.Time // no idle sleep is tried before
+	keptAwake      string    // why the last one failed
 
 	stall    stall
 	sleep    sleep

@@ -45,6 +45,8 @@ type (
 		Visit VisitID
 		// Herald says that it only woke the stack, for a request that is on its way.
 		Herald bool
+		// Noise says that it was a probe's, a crawler's or a monitor's.
+		Noise bool
 	}
 
 	// Ordered asks for a sleep. It is answered by one Done, unless it is recalled first.
@@ -71,11 +73,11 @@ type (
 		Epoch Task
 		Watch Watch
 	}
-	// IdleSet says how long the stack stays awake without a visit.
+	// IdleSet says how long the stack stays awake after a visit, and after one that was noise. Zero there means no less.
 	IdleSet struct {
 		event
-		Epoch Task
-		Idle  time.Duration
+		Epoch            Task
+		Idle, AfterNoise time.Duration
 	}
 	// Lost ends an epoch from outside.
 	Lost struct {

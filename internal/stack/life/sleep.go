@@ -1,6 +1,7 @@
 package life
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +32,18 @@ type sleep struct {
 
 func (l *Life) setIdle(e IdleSet) {
 	if l.isCurrent(e.Epoch) {
-		l.epoch.idle, l.epoch.idleFrom = e.Idle, l.now.Add(minRecheck)
+		l.epoch.idle, l.epoch.idleAfterNoise, l.epoch.idleFrom = e.Idle, cmp.Or(e.AfterNoise, e.Idle), l.now.Add(minRecheck)
 	}
+}
+
+func (e *epoch) hadOnlyNoise() bool { return !e.visited && !e.lastNoise.IsZero() }
+
+func (e *epoch) idleAt() time.Time {
+	afterNoise := e.lastNoise.Add(max(e.idleAfterNoise, minRecheck))
+	if e.hadOnlyNoise() {
+		return afterNoise
+	}
+	return later(e.lastUsed.Add(max(e.idle, minRecheck)), afterNoise)
 }
 
 func (l *Life) serving() {
@@ -48,7 +59,7 @@ func (l *Life) serving() {
 		return
 	}
 	unasked := !slices.ContainsFunc(l.orders, yields)
-	if unasked && !l.reached(later(e.lastUsed.Add(max(e.idle, minRecheck)), e.idleFrom)) {
+	if unasked && !l.reached(later(e.idleAt(), e.idleFrom)) {
 		return
 	}
 	for _, o := range l.orders {
@@ -56,7 +67,7 @@ func (l *Life) serving() {
 	}
 	e.sleep = sleep{unasked: unasked, uses: e.uses}
 	l.moveTo(Queuing)
-	l.emit(TakeTurn{Task: l.nextTask(), UnlessBusy: unasked})
+	l.emit(TakeTurn{Task: l.nextTask(), UnlessBusy: unasked, Early: unasked && e.hadOnlyNoise() && l.now.Before(e.lastNoise.Add(e.idle))})
 }
 
 func (l *Life) queuing() {
@@ -89,7 +100,7 @@ func (l *Life) mustStop() bool {
 func (l *Life) save() {
 	unasked := l.epoch.sleep.unasked || !slices.ContainsFunc(l.orders, func(o *order) bool { return !o.Unasked }) && l.epoch.eviction == nil
 	l.moveTo(Saving)
-	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: unasked})
+	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: unasked, AfterNoise: l.epoch.hadOnlyNoise()})
 }
 
 func (l *Life) saved(err error) {
@@ -135,6 +146,9 @@ func (l *Life) serveAgain(failure error) {
 	if e.sleep.unasked {
 		e.idleFrom = l.now.Add(min(max(e.idle, minRecheck), maxRecheck))
 		if busy, is := errors.AsType[Busy](failure); is {
+			if !e.lastNoise.IsZero() { // it may have begun that work, whose pauses would look idle
+				l.use()
+			}
 			e.keptAwake = string(busy)
 		} else if !errors.Is(failure, ErrCancelled) {
 			e.keptAwake = "could not be saved: " + failure.Error()

@@ -11,7 +11,8 @@ type View struct {
 	// Inside and Waiting count visits, and Entries all that the epoch has let in.
 	Inside, Waiting int
 	Entries         uint64
-	LastUsed        time.Time
+	// LastUsed counts noise too. LastVisited does not, and is zero if there has only been noise.
+	LastUsed, LastVisited time.Time
 	// KeptAwake says why the last idle sleep failed.
 	KeptAwake string
 	// Evicting says that some visits are held for an order that none can cancel.
@@ -26,8 +27,12 @@ type View struct {
 func (l *Life) View() View {
 	e := &l.epoch
 	held := e.eviction != nil && e.eviction.door != open
+	visited := e.lastUsed
+	if e.hadOnlyNoise() {
+		visited = time.Time{}
+	}
 	return View{
-		Phase: l.phase, Inside: l.visits.inside(), Waiting: l.visits.count[waiting], Entries: e.entries, LastUsed: e.lastUsed, KeptAwake: e.keptAwake,
+		Phase: l.phase, Inside: l.visits.inside(), Waiting: l.visits.count[waiting], Entries: e.entries, LastUsed: later(e.lastUsed, e.lastNoise), LastVisited: visited, KeptAwake: e.keptAwake,
 		Evicting: held, Sleeping: held && e.eviction.door != ajar || Saving <= l.phase && l.phase <= Sealing || e.sealed,
 		Forced: slices.ContainsFunc(l.orders, (*order).evicts),
 	}

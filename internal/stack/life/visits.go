@@ -118,7 +118,6 @@ func (l *Life) arrive(e Arrived) {
 		l.emit(Answer{Visit: e.Visit, Verdict: Refused, Err: ErrAway})
 		return
 	case l.phase == Saving && l.epoch.eviction == nil:
-		l.use()
 		l.thaw(ErrCancelled)
 	}
 	v := &visit{id: e.Visit, kind: e.Kind, route: e.Route, arrived: l.now}
@@ -231,7 +230,14 @@ func (l *Life) leave(e Left) {
 	if l.visits.remove(v); v.standing == waiting {
 		return
 	}
-	if !kinds[v.kind].quiet {
+	switch epoch := &l.epoch; {
+	case kinds[v.kind].quiet:
+		if !epoch.visited && epoch.lastNoise.IsZero() { // it has woken the stack
+			epoch.lastNoise = l.now
+		}
+	case e.Noise:
+		epoch.lastNoise, epoch.uses = l.now, epoch.uses+1
+	default:
 		l.use()
 	}
 	if e.Herald {
@@ -244,4 +250,5 @@ func (l *Life) leave(e Left) {
 
 func (l *Life) use() {
 	l.epoch.lastUsed, l.epoch.uses, l.epoch.keptAwake = l.now, l.epoch.uses+1, ""
+	l.epoch.visited, l.epoch.lastNoise = true, time.Time{}
 }

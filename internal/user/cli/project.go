@@ -56,13 +56,16 @@ func readProject(ctx context.Context, folder, envFile string, flags procfile.Con
 		Idle: cmp.Or(flags.Idle, file.Idle), Memory: cmp.Or(flags.Memory, file.Memory), Disk: cmp.Or(flags.Disk, file.Disk),
 		CPUs: cmp.Or(flags.CPUs, file.CPUs), Processes: cmp.Or(flags.Processes, file.Processes), Overlap: cmp.Or(flags.Overlap, file.Overlap),
 		Redis: cmp.Or(flags.Redis, file.Redis), History: cmp.Or(flags.History, file.History), SleepAnyway: cmp.Or(flags.SleepAnyway, file.SleepAnyway),
-		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron,
+		HealthPath: cmp.Or(flags.HealthPath, file.HealthPath), Build: cmp.Or(flags.Build, file.Build), Cron: file.Cron, Refuse: file.Refuse,
 		Runtime: cmp.Or(flags.Runtime, file.Runtime), Static: cmp.Or(flags.Static, file.Static), Dockerfile: cmp.Or(flags.Dockerfile, file.Dockerfile),
 		Hide:    slices.Concat(file.Hide, flags.Hide),
 		Exclude: slices.Concat(alwaysExcluded, ignored, file.Exclude, flags.Exclude), Env: map[string]string{},
 	}
 	if flags.Cron != nil {
 		config.Cron = flags.Cron
+	}
+	if flags.Refuse != nil {
+		config.Refuse = flags.Refuse
 	}
 	onPurpose := map[string]string{}
 	maps.Copy(onPurpose, file.Env)
@@ -145,6 +148,9 @@ func (p project) change() (client.Change, error) {
 	}
 	if c.Disk != nil {
 		change.DiskBytes = &c.Disk.Bytes
+	}
+	if c.Refuse != nil {
+		change.Refuse = new(slices.DeleteFunc(slices.Clone(c.Refuse), func(rule string) bool { return rule == "none" }))
 	}
 	if c.Cron != nil {
 		schedules := []app.Schedule{}

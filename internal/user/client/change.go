@@ -43,6 +43,8 @@ type Change struct {
 	Overlap     *bool           `json:"overlap,omitempty"`
 	SleepAnyway *bool           `json:"sleep_anyway,omitempty"`
 	Schedules   *[]app.Schedule `json:"schedules,omitempty"`
+	// Refuse replaces the rules for the paths that never reach the app.
+	Refuse *[]string `json:"refuse,omitempty"`
 	// Persist and Scratch name writable folders by their paths in the sandbox. The release's files must have a folder at each.
 	Persist *[]string `json:"persist,omitempty"`
 	Scratch *[]string `json:"scratch,omitempty"`
@@ -102,7 +104,7 @@ var (
 
 // Check reports the first setting that no app could have.
 func (c Change) Check() error {
-	if err := cmp.Or(checkEnv(c.SetEnv), checkEnv(c.FileEnv)); err != nil {
+	if err := cmp.Or(checkEnv(c.SetEnv), checkEnv(c.FileEnv), app.CheckRules(given(c.Refuse, nil))); err != nil {
 		return err
 	}
 	for activity := range c.Turn {
@@ -247,7 +249,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 		CPUs:        given(c.CPUs, r.Limits.CPUs),
 		Processes:   given(c.Processes, r.Limits.Processes),
 	}
-	r.SleepAnyway = given(c.SleepAnyway, r.SleepAnyway)
+	r.SleepAnyway, r.Refuse = given(c.SleepAnyway, r.SleepAnyway), given(c.Refuse, r.Refuse)
 	r.Overlap, r.History = given(c.Overlap, r.Overlap), given(c.History, r.History)
 	if r.Redis = given(c.Redis, r.Redis); r.Redis == app.RedisAuto {
 		r.Redis = ""
@@ -258,6 +260,9 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	}
 	if err := checkNewDays(r.Schedules, base.WithOff().Schedules); err != nil {
 		return r, err
+	}
+	if r.HealthPath != "" && r.Refuses(r.HealthPath) {
+		return r, fmt.Errorf("a rule of --refuse matches the health path %s: change one of them", r.HealthPath)
 	}
 	if r.Static != "" && len(r.Schedules) > 0 {
 		return r, errors.New("a static site has no server for a schedule to call: give --cron none")
