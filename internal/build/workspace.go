@@ -15,7 +15,7 @@ import (
 	"tidewell/internal/store/statefile"
 )
 
-// cacheLife is how long an app's last build is kept for its next.
+// cacheLife is how long the cache of an app's last build is kept for its next.
 const cacheLife = 7 * 24 * time.Hour
 
 // appName is the tenant's folder, within one that is the node's.
@@ -24,7 +24,7 @@ const appName = "app"
 // workspace is the folder of one build. Tenants write to it, so it is reached only through an os.Root.
 type workspace struct {
 	builder *Builder
-	// scratch holds the folders "now" and "last".
+	// scratch holds the folders "last", "now" and "next".
 	scratch, owner string
 	root           *os.Root
 	// uploaded has the front pages that were there before the first step.
@@ -100,16 +100,26 @@ func (w *workspace) finish(p plan.Plan) (err error) {
 
 // close deletes in the background, so that the deploy goes on.
 func (w *workspace) close() {
-	now := filepath.Join(w.scratch, "now")
 	if w.root != nil {
-		_, err := w.root.Lstat(plan.OwnFolder)
-		w.keeps = w.keeps && err == nil
+		if w.keeps {
+			_ = w.keepCache() // a failure costs only the cache
+		}
 		_ = w.root.Close()
 	}
-	if w.keeps { // a failure costs only the cache
-		_ = os.Rename(now, filepath.Join(w.builder.caches, w.owner))
-	}
 	go w.builder.bundles.Discard(w.scratch)
+}
+
+// keepCache keeps nothing else of the build, whose packages would take as much as the release.
+func (w *workspace) keepCache() error {
+	kept := filepath.Join(w.scratch, "next")
+	if !isFolder(w.root.Lstat(plan.OwnFolder)) || !isFolder(w.root.Lstat(plan.CacheFolder)) {
+		return nil
+	} else if err := os.MkdirAll(filepath.Join(kept, appName, plan.OwnFolder), 0o755); err != nil {
+		return err
+	} else if err := os.Rename(filepath.Join(w.root.Name(), plan.CacheFolder), filepath.Join(kept, appName, plan.CacheFolder)); err != nil {
+		return err
+	}
+	return os.Rename(kept, filepath.Join(w.builder.caches, w.owner))
 }
 
 // Sweep deletes the caches that are old or whose owner is gone, and all of them once the disk is nearly full. It is due more often than bundle.Grace.

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/front/api"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
@@ -33,6 +34,8 @@ const (
 	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
 	// bootWaitsForCheck keeps a large release, or a busy disk, from costing the requests that wait for the boot.
 	bootWaitsForCheck = time.Second
+	// poolAfter lets a deploy end before its files are pooled.
+	poolAfter = 2 * time.Second
 )
 
 // replicaHooks is what the ledgers call.
@@ -44,7 +47,10 @@ type replicaHooks struct {
 // Released implements ledger.Hooks.
 func (h replicaHooks) Released(id app.ID, release app.Release) {
 	h.node.schedules.Set(id, release)
-	go h.node.fetchBundle(id, release)
+	go func() {
+		h.node.fetchBundle(id, release)
+		h.node.poolSoon(id)
+	}()
 	go h.node.watchExpiry(id)
 }
 
@@ -64,6 +70,11 @@ func (n *node) replicaAdded(id app.ID) {
 	for _, release := range state.AllReleases() {
 		n.fetchBundle(id, release)
 	}
+}
+
+func (n *node) replicaArrived(id app.ID) {
+	n.replicaAdded(id)
+	n.poolSoon(id)
 }
 
 func (n *node) watchExpiry(id app.ID) {
@@ -202,6 +213,25 @@ func (n *node) fetchBundle(id app.ID, release app.Release) {
 	}
 }
 
+func (n *node) poolSoon(id app.ID) {
+	if wait.On(n.ctx, n.wired) == nil && wait.For(n.ctx, poolAfter) {
+		state, _ := n.stacks.Peek(id)
+		n.poolBundles(id, state.State)
+	}
+}
+
+// poolBundles waits for level 7, after which the stack's replicas cannot go back to a release that would not read the result.
+func (n *node) poolBundles(id app.ID, state ledger.State) {
+	if state.Level < format.Seven {
+		return
+	}
+	for _, release := range state.AllReleases() {
+		if err := n.bundles.Pool(n.ctx, release.Bundle); err != nil && n.ctx.Err() == nil {
+			n.logger.Warn("release files keep their own copies of packages", "stack", id, "version", release.Version, "error", err)
+		}
+	}
+}
+
 // cacheRefused is host.Options.CacheRefused.
 func (n *node) cacheRefused(id app.ID) {
 	if wait.On(n.ctx, n.wired) == nil {
@@ -260,13 +290,16 @@ func (n *node) tryToMend(id app.ID, release app.Release, maxAge time.Duration) e
 	return err
 }
 
-// checkBundles finds the damage that stops no boot. It leaves to the next sweep what it has no time for.
+// checkBundles finds the damage that stops no boot, and pools what is not yet. It leaves to the next sweep what it has no time for.
 func (n *node) checkBundles() {
 	began := time.Now()
 	for _, id := range n.stacks.Held() {
 		state, _ := n.stacks.Peek(id)
 		if release, ok := state.Release(); ok && time.Since(began) < sweepEvery && !n.bundles.ArrivedWithin(release.Bundle, checkBundleEvery) {
 			n.mendBundle(id, release, checkBundleEvery)
+		}
+		if time.Since(began) < sweepEvery {
+			n.poolBundles(id, state.State)
 		}
 	}
 }

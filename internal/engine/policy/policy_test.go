@@ -115,8 +115,9 @@ func TestNoMoreIsInstalledAtOnceThanThereIsRoomFor(t *testing.T) {
 // tenant is a memory of 4,096 pages that goes through wakes.
 type tenant struct {
 	image.Memory
-	wakes int
-	draws *rand.Rand
+	isNoise bool
+	wakes   int
+	draws   *rand.Rand
 }
 
 func newTenant() *tenant {
@@ -141,8 +142,10 @@ func (p *tenant) wake(start, end uint64, others ...uint64) (faults, installed in
 			touched[page] = true
 		}
 	}
-	lesson := Lesson{Wakes: p.wakes, Touched: touched, Pending: func(page uint64) bool { return !in[page] && !touched[page] }}
-	p.Hot, p.wakes = lesson.Learn(&p.Memory, &p.Memory, p.draws), p.wakes+1
+	lesson := Lesson{Wakes: p.wakes, Touched: touched, Pending: func(page uint64) bool { return !in[page] && !touched[page] }, IsNoise: p.isNoise}
+	if p.Hot = lesson.Learn(&p.Memory, &p.Memory, p.draws); !p.isNoise {
+		p.wakes++
+	}
 	return len(touched), len(in)
 }
 
@@ -261,4 +264,22 @@ func TestACappedDiskStreamsASmallHeapOnlyForALongChain(t *testing.T) {
 	require.Less(t, streamedAt(false), pageLoad)
 	require.Greater(t, streamedAt(true), pageLoad)
 	require.Less(t, streamedAt(true), heap/4)
+}
+
+func TestNoiseLeavesTheVisitorsWorkingSetAndKeepsItsOwnSmall(t *testing.T) {
+	p := newTenant()
+	for range 3 {
+		p.wake(0, 1000)
+	}
+	p.isNoise = true
+	for wake := range uint64(1000) {
+		if faults, installed := p.wake(2000, 2100, 3000+wake); wake > 10 {
+			require.Less(t, faults, 50)
+			require.Less(t, installed, 1200)
+		}
+	}
+	require.Less(t, len(p.Hot), 1200)
+	p.isNoise = false
+	faults, _ := p.wake(0, 1000)
+	require.Less(t, faults, 60)
 }

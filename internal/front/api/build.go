@@ -153,9 +153,13 @@ type heldAnswer struct {
 func (h *heldAnswer) Header() http.Header    { return h.header }
 func (h *heldAnswer) WriteHeader(status int) { h.status = status }
 
+func (a *API) mayBorrow(replicas []peer.ID) bool {
+	return !slices.ContainsFunc(replicas, func(id peer.ID) bool { return a.Cluster.Members.LevelOf(id) < format.Five })
+}
+
 // lenderAmong returns the bundle of the current release if the next may borrow its files, or else "".
 func (a *API) lenderAmong(ctx context.Context, current app.Release, replicas []peer.ID) string {
-	if current.Version == 0 || current.OwnRoot || slices.ContainsFunc(replicas, func(id peer.ID) bool { return a.Cluster.Members.LevelOf(id) < format.Five }) {
+	if current.Version == 0 || current.OwnRoot || !a.mayBorrow(replicas) {
 		return ""
 	}
 	if _, err := a.Bundles.Ensure(ctx, current.Bundle, replicas); err != nil {
@@ -175,7 +179,7 @@ func (a *API) filesOf(call stackCall, code *client.Code, current, next app.Relea
 	if len(code.Build) > 0 {
 		steps := []plan.Step{{Title: plan.BuildTitle, Argv: code.Build}}
 		return a.runBuild(ctx, build.Job{App: call.id.Name(), Owner: string(call.id), Release: next, Plan: plan.Plan{Steps: steps}, After: after, HeldBytes: heldBytes, Output: out})
-	} else if after == "" {
+	} else if after == "" && (!a.mayBorrow(a.Stacks.Replicas(call.id)) || a.Bundles.PackageBytes(next.Bundle) < leastSharedUploadBytes) { // else it is packed anew to be pooled
 		return next.Bundle, nil
 	}
 	files, err := a.Bundles.OpenFiles(next.Bundle)

@@ -118,7 +118,7 @@ func (f *follower) followIn(folder string) error {
 
 // eachShipped visits what the release has in a folder, but for the files by which git keeps an empty one.
 func (f *follower) eachShipped(folder string, visit func(from, below string, info fs.FileInfo) error) error {
-	return f.eachIn(f.files, folder, visit)
+	return f.eachIn(f.files, folder, func(from, below string, info fs.FileInfo) error { return visit(from, below, f.asShown(from, info)) })
 }
 
 func (f *follower) eachIn(files *os.Root, folder string, visit func(from, below string, info fs.FileInfo) error) error {

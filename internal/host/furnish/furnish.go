@@ -15,6 +15,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/apart"
+	"tidewell/internal/store/mask"
 )
 
 var work = apart.Register("tidewell-furnish", Job.doAsTenant, ErrNotAlone, ErrUnchecked)
@@ -39,6 +40,7 @@ type Job struct {
 	Volume string
 
 	liveFiles *os.Root // nil if they are not at hand
+	masks     *os.Root // of Files; nil if it has none
 }
 
 // Standing says what a release may do to the persisted folders.
@@ -89,6 +91,9 @@ func (j Job) doAsTenant(notices io.Writer) error {
 	if j.LiveFiles != "" {
 		j.liveFiles, liveErr = os.OpenRoot(j.LiveFiles)
 	}
+	if masks, isMasked := mask.Of(j.Files); isMasked && filesErr == nil {
+		j.masks, filesErr = os.OpenRoot(masks)
+	}
 	if err := cmp.Or(filesErr, dataErr, tempErr, liveErr, syscall.Setgroups(nil), syscall.Setgid(j.UID), syscall.Setuid(j.UID)); err != nil {
 		return err
 	}
@@ -116,6 +121,16 @@ func (j Job) do(files, data, temp *os.Root, notices io.Writer) (err error) {
 // maxScratchBytes leaves room in what a sleep saves of /tmp.
 const maxScratchBytes = 64 << 20
 
+// asShown gives one of Files the time that the app sees, which a pooled file lacks.
+func (j Job) asShown(name string, info os.FileInfo) os.FileInfo {
+	if j.masks != nil && info.Mode().IsRegular() {
+		if shown, err := j.masks.Lstat(name); err == nil {
+			return mask.Dated(info, shown.ModTime())
+		}
+	}
+	return info
+}
+
 func (j Job) fillScratch(files, temp *os.Root, folder string) error {
 	var total int64
 	from, to := app.InBundle(folder, j.OwnRoot), strings.TrimPrefix(app.ScratchDir, app.TempDir+"/")+folder
@@ -129,6 +144,6 @@ func (j Job) fillScratch(files, temp *os.Root, folder string) error {
 		if total > maxScratchBytes {
 			return fmt.Errorf("the release has over %d MiB in %s, which each boot would copy to memory: exclude those files, or persist the folder", maxScratchBytes>>20, folder)
 		}
-		return copyFile(temp, to+below, files, from+below, info)
+		return copyFile(temp, to+below, files, from+below, j.asShown(from+below, info))
 	})
 }

@@ -19,8 +19,10 @@ func (r *run) idleCost(ctx context.Context) error {
 	if r.own == nil {
 		return errors.New("this scenario looks into the nodes and restarts them, so it cannot run with --api")
 	}
-	if err := r.idleDisk(ctx); err != nil {
-		return err
+	for _, part := range []func(context.Context) error{r.idleDisk, r.idleAwake, r.idleNext} {
+		if err := part(ctx); err != nil {
+			return err
+		}
 	}
 	tiny := r.fullSize(0)
 	tiny.size.HeapMB, tiny.size.DBMB, tiny.size.CacheMB, tiny.home = 1, 1, 1, ""

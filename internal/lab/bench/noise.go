@@ -104,13 +104,9 @@ func (r *run) bear(ctx context.Context, stacks []*stack, kind noiseKind) error {
 		window = max(window/4/kind.gap, 1) * kind.gap
 	}
 	r.say("noise: %s, for %v", kind.name, window)
-	atRest, _, err := r.costOf(func() error { return sleepUntil(ctx, time.Now().Add(r.Follow)) })
-	if err != nil {
-		return err
-	}
 	count := max(int(window*time.Duration(len(stacks))/kind.gap), 1)
 	var awake map[*stack]time.Duration
-	used, took, err := r.costOf(func() (err error) {
+	used, _, err := r.costOf(func() (err error) {
 		sending, ctx := errgroup.WithContext(ctx)
 		began := time.Now()
 		for i := range count {
@@ -136,11 +132,10 @@ func (r *run) bear(ctx context.Context, stacks []*stack, kind noiseKind) error {
 		shares[i] = 100 * awake[s].Seconds() / window.Seconds()
 		mean += shares[i] / float64(len(stacks))
 	}
-	restShare := took.Seconds() / r.Follow.Seconds()
 	written := megabytes(used.WrittenBytes) / float64(count)
 	r.report.AddFigure(name+"awake", "%", mean)
 	r.report.AddFigure(name+"the app that was awake most", "%", slices.Max(shares))
-	r.report.AddFigure(name+"CPU a request, beyond resting", "ms", (milliseconds(used.CPU)-restShare*milliseconds(atRest.CPU))/float64(count))
+	r.report.AddFigure(name+"CPU a request, with all that the nodes did meanwhile", "ms", milliseconds(used.CPU)/float64(count))
 	r.report.AddFigure(name+"written a request, on all nodes", "MB", written)
 	r.report.AddFigure(name+"written for an app in a year", "GB", written*float64(year/kind.gap)/1024)
 	return nil

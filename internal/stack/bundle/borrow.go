@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
@@ -61,7 +62,7 @@ func (s *Store) lineageOf(digest string) lineage {
 	if known, ok := s.lineages.Load(digest); ok {
 		return known.(lineage)
 	}
-	archive, err := os.Open(filepath.Join(s.bundles, digest, archiveName))
+	archive, err := s.readArchive(digest)
 	if err != nil {
 		return lineage{}
 	}
@@ -99,6 +100,8 @@ type loans struct {
 	copies bool
 	// linked has the names that were linked, whose content is on disk already.
 	linked map[string]bool
+	// times gets those of the files that may be pooled, and so lack their own.
+	times map[string]time.Time
 }
 
 // finder returns the folder of a bundle's files.
@@ -112,7 +115,7 @@ func (s *Store) findHere(digest string) (string, error) {
 }
 
 func borrowFrom(lenders []string, find finder) (l loans, err error) {
-	l = loans{from: map[string]string{}, linked: map[string]bool{}}
+	l = loans{from: map[string]string{}, linked: map[string]bool{}, times: map[string]time.Time{}}
 	for _, digest := range lenders {
 		if l.from[digest], err = find(digest); err != nil {
 			break
@@ -128,18 +131,36 @@ func (l *loans) linkOnlyIfMasked(dir, parent string) {
 	l.copies = !isMasked || parent != "" && !isParentMasked
 }
 
+// loan is a file in a lender's folder.
+type loan struct{ dir, name string }
+
+func (l loan) path() string { return filepath.Join(l.dir, l.name) }
+
+// noteTime is for each entry.
+func (l loans) noteTime(name string, header *tar.Header) {
+	if l.times == nil || !isOfPackage(name) {
+		return
+	}
+	if lent, isLoan := l.source(header); isLoan {
+		l.times[name] = mask.TimeOf(lent.dir, lent.name)
+	} else if header.Typeflag == tar.TypeReg {
+		l.times[name] = header.ModTime
+	}
+}
+
 // source returns the lender's file that an entry stands for, if it does.
-func (l loans) source(header *tar.Header) (file string, isLoan bool) {
+func (l loans) source(header *tar.Header) (_ loan, isLoan bool) {
 	name, isAbsolute := strings.CutPrefix(header.Linkname, "/")
 	digest, name, _ := strings.Cut(name, "/")
 	if dir, lends := l.from[digest]; lends && isAbsolute && header.Typeflag == tar.TypeLink && filepath.IsLocal(name) {
-		return filepath.Join(dir, name), true
+		return loan{dir, name}, true
 	}
-	return "", false
+	return loan{}, false
 }
 
 // borrow copies a file that has as many links as its file system allows, as a runtime's may.
-func (u *unpacker) borrow(name, source string) error {
+func (u *unpacker) borrow(name string, lent loan) error {
+	source := lent.path()
 	if !u.loans.copies {
 		if dir := path.Dir(name); u.open == nil || dir != u.openName {
 			_ = u.open.Close()
@@ -163,7 +184,7 @@ func (u *unpacker) borrow(name, source string) error {
 	if err != nil {
 		return err
 	}
-	return u.writeFile(name, &tar.Header{Mode: int64(info.Mode().Perm()), ModTime: info.ModTime()}, u.room.reading(file))
+	return u.writeFile(name, &tar.Header{Mode: int64(info.Mode().Perm()), ModTime: mask.TimeOf(lent.dir, lent.name)}, u.room.reading(file))
 }
 
 // checkLoan fails unless a borrowed file is its lender's, which has been checked, or equals it.

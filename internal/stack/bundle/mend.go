@@ -35,13 +35,14 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 	mark := filepath.Join(s.bundles, digest, checkedName)
 	mended, err, _ := s.mends.Do(digest, func() (any, error) {
 		dir, ok := s.Dir(digest)
-		if !ok || isNewer(mark, maxAge) {
+		if !ok || s.isVouchedFor(digest, timeOf(mark), maxAge) {
 			return nil, nil
 		}
 		var mended []string
 		if err := s.checkArchive(ctx, digest); damage.Unsure(err) {
 			return nil, err
 		} else if err != nil {
+			s.noteDamage(digest, []string{archiveName})
 			fetchErr := s.fetch(digest, from)
 			if err := s.checkArchive(ctx, digest); err != nil {
 				return nil, errors.Join(ErrMissing, err, fetchErr)
@@ -61,9 +62,10 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 			return mended, err
 		}
 		loans.linkOnlyIfMasked(dir, s.lineageOf(digest).parent)
+		defer s.lockFiles(digest)()
 		files, err := s.mendFiles(ctx, digest, dir, loans)
-		if err == nil {
-			files, err = s.mendMasks(dir, files)
+		if s.noteDamage(digest, files); err == nil {
+			files, err = s.mendMasks(dir, files, loans.times)
 		}
 		if err == nil {
 			_ = os.WriteFile(mark, nil, 0o600) // without it the next check only comes sooner
@@ -78,8 +80,8 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 }
 
 // mendMasks returns the mended paths, with the masks' folder if only that was damaged.
-func (s *Store) mendMasks(dir string, mended []string) ([]string, error) {
-	changed, err := mask.Update(dir, mended)
+func (s *Store) mendMasks(dir string, mended []string, times map[string]time.Time) ([]string, error) {
+	changed, err := mask.Update(dir, mended, times)
 	if err != nil || !changed {
 		return mended, err
 	} else if len(mended) == 0 {
@@ -89,9 +91,9 @@ func (s *Store) mendMasks(dir string, mended []string) ([]string, error) {
 	return mended, s.syncTree(masks, nil)
 }
 
-// ArrivedWithin reports whether this node has had the bundle for less than that time.
+// ArrivedWithin reports whether this node has had the bundle for less than that time, and has no reason to doubt it.
 func (s *Store) ArrivedWithin(digest string, age time.Duration) bool {
-	return isNewer(filepath.Join(s.bundles, digest, archiveName), age)
+	return s.isVouchedFor(digest, s.arrival(digest), age)
 }
 
 func isNewer(file string, age time.Duration) bool {
@@ -151,10 +153,12 @@ func (s *Store) mendFiles(ctx context.Context, digest, dir string, loans loans) 
 	if err != nil || len(damaged) == 0 {
 		return nil, err
 	}
-	if _, err := archive.Seek(0, io.SeekStart); err != nil {
+	again, err := s.openArchive(digest)
+	if err != nil {
 		return nil, err
 	}
-	err = unpackWith(archive, dir, nil, loans, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+	defer again.Close()
+	err = unpackWith(again, dir, nil, loans, func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
 		switch {
 		case damaged[name]:
 			return u.replace(name, header, content)
@@ -190,7 +194,7 @@ func (u *unpacker) replace(name string, header *tar.Header, content io.Reader) e
 func (s *Store) checkEntry(ctx context.Context, u *unpacker, name string, header *tar.Header, content io.Reader) error {
 	root := u.root
 	if source, isLoan := u.loans.source(header); isLoan {
-		return checkLoan(root, name, source)
+		return checkLoan(root, name, source.path())
 	}
 	switch info, err := root.Lstat(name); header.Typeflag {
 	case tar.TypeDir:

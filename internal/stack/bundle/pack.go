@@ -38,7 +38,7 @@ func Pack(w io.Writer, dir string, exclude []string, folders ...string) error {
 		}
 		err := walk(root, exclude, func(name string, entry fs.DirEntry) error {
 			delete(missing, name)
-			return packEntry(archive, root, name, name, entry, &bytesLeft)
+			return packEntry(archive, nil, root, name, name, entry, &bytesLeft)
 		})
 		for _, name := range slices.Sorted(maps.Keys(missing)) {
 			err = cmp.Or(err, archive.WriteHeader(&tar.Header{Name: name, Typeflag: tar.TypeDir, Mode: 0o755, ModTime: time.Unix(0, 0)}))
@@ -68,12 +68,16 @@ func walk(root *os.Root, exclude []string, visit func(name string, entry fs.DirE
 
 // Write writes to w a compressed archive of whatever fill adds.
 func Write(w io.Writer, fill func(*tar.Writer) error) error {
+	return writeFrames(w, func(archive *tar.Writer, _ *frames) error { return fill(archive) })
+}
+
+func writeFrames(w io.Writer, fill func(*tar.Writer, *frames) error) error {
 	compressor, err := zstd.NewWriter(w)
 	if err != nil {
 		return fmt.Errorf("pack archive: %w", err)
 	}
 	archive := tar.NewWriter(compressor)
-	if err = fill(archive); err == nil {
+	if err = fill(archive, &frames{compressor, w}); err == nil {
 		err = archive.Close()
 	}
 	if err := errors.Join(err, compressor.Close()); err != nil {
@@ -82,7 +86,8 @@ func Write(w io.Writer, fill func(*tar.Writer) error) error {
 	return nil
 }
 
-func packEntry(archive *tar.Writer, root *os.Root, name, as string, entry fs.DirEntry, bytesLeft *int64) error {
+// packEntry cuts f, unless it is nil, around a large file of a package.
+func packEntry(archive *tar.Writer, f *frames, root *os.Root, name, as string, entry fs.DirEntry, bytesLeft *int64) error {
 	if err := CheckPath(as); err != nil {
 		return fmt.Errorf("%w: %.200q: %w", ErrInvalid, as, err)
 	}
@@ -114,11 +119,14 @@ func packEntry(archive *tar.Writer, root *os.Root, name, as string, entry fs.Dir
 	}
 	defer file.Close()
 	header.Typeflag, header.Size = tar.TypeReg, info.Size()
-	if err := archive.WriteHeader(header); err != nil {
+	if header.Size < leastFramedBytes || !isOfPackage(as) {
+		f = nil
+	}
+	if err := cmp.Or(archive.WriteHeader(header), f.cut()); err != nil {
 		return err
 	}
 	if _, err := io.CopyN(archive, file, header.Size); err != nil {
 		return fmt.Errorf("read %s: %w", name, err)
 	}
-	return nil
+	return f.cut()
 }

@@ -100,13 +100,15 @@ func (s *Store) shareOf(ctx context.Context, heldBytes int64) *room {
 	return &room{ctx: ctx, dir: s.scratch, crowds: func(taken, free int64) bool { return statefile.Crowds(heldBytes+taken, free) }}
 }
 
-// Size returns about how much of the disk a bundle takes beside its lenders, or zero if this node lacks it.
+// Size returns about how much of the disk a bundle takes beside its lenders, were it not pooled, or zero if this node lacks it.
 func (s *Store) Size(digest string) (total int64) {
 	if size, ok := s.sizes.Get(digest); ok {
 		return size
 	}
 	if _, ok := s.Dir(digest); !ok {
 		return 0
+	} else if size, ok := s.recordedSize(digest); ok {
+		return size
 	}
 	borrows, home := s.Borrows(digest), filepath.Join(s.bundles, digest)
 	_ = filepath.WalkDir(home, func(name string, entry fs.DirEntry, err error) error {

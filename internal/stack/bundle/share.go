@@ -11,11 +11,12 @@ import (
 	"maps"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidewell/internal/store/mask"
 )
 
 const (
@@ -87,7 +88,7 @@ func (s *Store) ReceiveTree(ctx context.Context, t Tree, heldBytes int64) (diges
 	defer packing.Wait()
 	defer r.Close()
 	packing.Go(func() {
-		w.CloseWithError(Write(w, func(to *tar.Writer) error { return writeItems(to, family, items) }))
+		w.CloseWithError(writeFrames(w, func(to *tar.Writer, f *frames) error { return writeItems(to, f, family, items) }))
 	})
 	return s.put(r, "", s.shareOf(ctx, heldBytes), s.findHere)
 }
@@ -111,7 +112,7 @@ func (s *Store) OpenFiles(digest string) (*os.Root, error) {
 	return os.OpenRoot(dir)
 }
 
-func writeItems(archive *tar.Writer, family lineage, items []item) error {
+func writeItems(archive *tar.Writer, f *frames, family lineage, items []item) error {
 	err, bytesLeft := family.write(archive), int64(MaxUnpackedBytes)
 	for _, it := range items {
 		switch name := path.Join(it.under, it.name); {
@@ -120,7 +121,7 @@ func writeItems(archive *tar.Writer, family lineage, items []item) error {
 		case it.lender != "" && it.entry.Type().IsRegular():
 			err = archive.WriteHeader(&tar.Header{Typeflag: tar.TypeLink, Name: name, Linkname: path.Join("/", it.lender, it.name)})
 		default:
-			err = packEntry(archive, it.root, it.name, name, it.entry, &bytesLeft)
+			err = packEntry(archive, f, it.root, it.name, name, it.entry, &bytesLeft)
 		}
 	}
 	return err
@@ -141,14 +142,6 @@ func (s *Store) parentAfter(current string) string {
 	return current
 }
 
-func (s *Store) archiveBytes(digest string) int64 {
-	info, err := os.Stat(filepath.Join(s.bundles, digest, archiveName))
-	if err != nil {
-		return 0
-	}
-	return info.Size()
-}
-
 // lendUnchanged gives a lender to each file that equals current's, and returns that lender, or "" for none.
 // A file that changed and changed back is not borrowed: its time would go back, and a client would keep the version between.
 func (s *Store) lendUnchanged(ctx context.Context, items []item, current string) (parent string) {
@@ -167,7 +160,7 @@ func (s *Store) lendUnchanged(ctx context.Context, items []item, current string)
 	for first := range comparers {
 		comparing.Go(func() error {
 			for i := first; i < len(items) && ctx.Err() == nil; i += comparers {
-				sizes[i] = unchangedBytes(items[i], before, filepath.Join(parentDir, items[i].name))
+				sizes[i] = unchangedBytes(items[i], before, loan{parentDir, items[i].name})
 			}
 			return nil
 		})
@@ -188,18 +181,22 @@ func (s *Store) lendUnchanged(ctx context.Context, items []item, current string)
 	return parent
 }
 
-func unchangedBytes(it item, before *os.Root, lent string) int64 {
+func unchangedBytes(it item, before *os.Root, lent loan) int64 {
 	if !it.entry.Type().IsRegular() {
 		return 0
 	}
 	now, nowErr := it.entry.Info()
 	was, wasErr := before.Lstat(it.name)
-	same, sameErr := os.Lstat(lent)
+	same, sameErr := os.Lstat(lent.path())
 	if errors.Join(nowErr, wasErr, sameErr) != nil || !os.SameFile(was, same) || was.Size() != now.Size() || was.Mode() != fileMode(&tar.Header{Mode: int64(now.Mode().Perm())}) {
 		return 0
 	}
+	wasTime := mask.TimeOf(before.Name(), it.name)
+	if !wasTime.Equal(mask.TimeOf(lent.dir, lent.name)) { // it is the same file only through the pool
+		return 0
+	}
 	// Compiled Python and Ruby name the times of their sources.
-	if kind := path.Ext(it.name); (kind == ".py" || kind == ".rb") && was.ModTime().Unix() != now.ModTime().Unix() || !hasContentOf(it.root, it.name, lent) {
+	if kind := path.Ext(it.name); (kind == ".py" || kind == ".rb") && wasTime.Unix() != now.ModTime().Unix() || !hasContentOf(it.root, it.name, lent.path()) {
 		return 0
 	}
 	return now.Size() + entryBytes
@@ -214,6 +211,10 @@ func hasContentOf(root *os.Root, name, other string) bool {
 		return false
 	}
 	defer a.Close()
+	return hasContent(a, other)
+}
+
+func hasContent(a io.Reader, other string) bool {
 	b, err := os.Open(other)
 	if err != nil {
 		return false

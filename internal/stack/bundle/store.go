@@ -8,6 +8,9 @@
 //	DIR/v1/<digest>/masks/           if it shares files; see package mask
 //	DIR/v1/<digest>/checked           empty, as old as the last check; see Mend
 //	DIR/v1/<digest>/listing.gz        sums of a site's files; see Listing
+//	DIR/v1/<digest>/archive/          in place of that archive, once it is pooled; see split.go
+//	DIR/v1/<digest>/size, pooled      made before and after it is pooled
+//	DIR/pool/                         links to the files that bundles have in common; see pool.go
 //	DIR/receipts/<owner>/<digest>     empty, as old as the upload; see Receipts
 //	DIR/tmp/                          work in progress, emptied at start
 //
@@ -28,6 +31,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -66,7 +70,7 @@ type Store struct {
 	Pace *pace.Scheduler
 
 	bundles, scratch string
-	receipts         string
+	receipts, pool   string
 	peers            *peer.Transport
 	fetches, mends   singleflight.Group
 	opened           time.Time
@@ -76,6 +80,10 @@ type Store struct {
 	lists            singleflight.Group
 	sizes            *lru.Cache[string, int64]
 
+	pooling    sync.Mutex      // one bundle is pooled at a time
+	changing   [256]sync.Mutex // see lockFiles
+	poolIsTidy atomic.Bool
+
 	// collecting keeps Collect from removing a bundle between the check that it
 	// exists and the note that it was asked for.
 	collecting sync.RWMutex
@@ -84,11 +92,11 @@ type Store struct {
 // Open opens the store in dir and serves its bundles to peers. With nil peers the
 // store stands alone.
 func Open(dir string, peers *peer.Transport) (*Store, error) {
-	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), receipts: filepath.Join(dir, "receipts"), peers: peers, opened: time.Now()}
+	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), receipts: filepath.Join(dir, "receipts"), pool: filepath.Join(dir, poolName), peers: peers, opened: time.Now()}
 	s.sizes, _ = lru.New[string, int64](4096) // fails only for a size below 1
 	s.listings, _ = lru.New[string, *Listing](4096)
 	s.Discard(s.scratch)
-	if err := errors.Join(os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755)); err != nil {
+	if err := errors.Join(os.MkdirAll(s.scratch, 0o755), os.MkdirAll(s.bundles, 0o755), os.MkdirAll(s.pool, 0o700)); err != nil {
 		return nil, fmt.Errorf("open release store: %w", err)
 	}
 	if peers != nil {
@@ -180,7 +188,7 @@ func (s *Store) put(archive io.Reader, want string, room *room, find finder) (di
 	if err := unpackWith(io.NewSectionReader(file, 0, size), files, room, loans, (*unpacker).extract); err != nil {
 		return "", err
 	}
-	if _, err := mask.Update(files, nil); err != nil {
+	if _, err := mask.Update(files, nil, loans.times); err != nil {
 		return "", fmt.Errorf("store release: %w", err)
 	}
 	s.sizes.Add(digest, room.takenBytes-entryBytes*int64(len(loans.linked)))
@@ -190,12 +198,14 @@ func (s *Store) put(archive io.Reader, want string, room *room, find finder) (di
 // replaceArchive takes a copy that has just been verified, since the stored one may be damaged.
 func (s *Store) replaceArchive(file *os.File, digest string) error {
 	home := filepath.Join(s.bundles, digest)
+	defer s.lockFiles(digest)()
 	if err := s.Pace.SyncNew(file); err != nil {
 		return fmt.Errorf("sync release: %w", err)
 	}
 	if err := os.Rename(file.Name(), filepath.Join(home, archiveName)); err != nil {
 		return fmt.Errorf("store release: %w", err)
 	}
+	_ = os.Remove(filepath.Join(home, pooledName)) // or it is not split again
 	return statefile.SyncDir(home)
 }
 
@@ -225,11 +235,11 @@ func (s *Store) Extract(ctx context.Context, digest, dir string) error {
 	return unpackWith(archive, dir, s.shareOf(ctx, 0), loans, (*unpacker).extract)
 }
 
-func (s *Store) openArchive(digest string) (*os.File, error) {
+func (s *Store) openArchive(digest string) (*archiveReader, error) {
 	if _, ok := s.Dir(digest); !ok {
 		return nil, ErrMissing
 	}
-	return os.Open(filepath.Join(s.bundles, digest, archiveName))
+	return s.readArchive(digest)
 }
 
 // Grace is how long a release's files wait for its record.
@@ -274,6 +284,7 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 	}
 	s.collecting.Lock()
 	var wanted []string
+	removed := false
 	for _, entry := range entries {
 		if info, err := entry.Info(); err != nil || inUse[entry.Name()] || time.Since(info.ModTime()) < grace {
 			wanted = append(wanted, entry.Name())
@@ -285,6 +296,7 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 	for _, entry := range entries {
 		if !inUse[entry.Name()] {
 			s.lineages.Delete(entry.Name())
+			removed = true
 			err = errors.Join(err, os.Rename(filepath.Join(s.bundles, entry.Name()), filepath.Join(trash, entry.Name())))
 		}
 	}
@@ -293,5 +305,8 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 	if err := errors.Join(err, statefile.SyncDir(s.bundles)); err != nil {
 		return fmt.Errorf("collect releases: %w", err)
 	}
-	return os.RemoveAll(trash)
+	if err = os.RemoveAll(trash); removed {
+		s.poolIsTidy.Store(false)
+	}
+	return errors.Join(err, s.tidyPool())
 }

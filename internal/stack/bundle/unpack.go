@@ -88,7 +88,9 @@ func unpackWith(archive io.Reader, dir string, room *room, loans loans, take fun
 			err = room.takeEntry(header.Size)
 		}
 		if err == nil {
-			err = take(&u, strings.Clone(name), header, room.reading(entries)) // a slice would keep all of the header's name
+			name = strings.Clone(name) // a slice would keep all of the header's name
+			loans.noteTime(name, header)
+			err = take(&u, name, header, room.reading(entries))
 		}
 		if errors.Is(err, ErrNoRoom) || damage.Unsure(err) {
 			return err

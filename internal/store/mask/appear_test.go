@@ -28,7 +28,7 @@ func TestLostMasksComeBackAllAtOnce(t *testing.T) {
 	done := make(chan struct{})
 	updating.Go(func() error {
 		defer close(done)
-		_, err := Update(dir, nil)
+		_, err := Update(dir, nil, nil)
 		return err
 	})
 	var first []os.DirEntry

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -36,15 +37,38 @@ func Of(dir string) (masks string, isMarked bool) {
 	return filepath.Join(filepath.Dir(dir), FolderName), err == nil
 }
 
+// TimeOf returns when a file of dir was modified, as an app is to see it, or zero.
+func TimeOf(dir, name string) time.Time {
+	if masks, isMasked := Of(dir); isMasked {
+		if info, err := os.Lstat(filepath.Join(masks, name)); err == nil {
+			return info.ModTime()
+		}
+	}
+	if info, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+		return info.ModTime()
+	}
+	return time.Time{}
+}
+
+// Dated returns info with another time.
+func Dated(info fs.FileInfo, modified time.Time) fs.FileInfo { return dated{info, modified} }
+
+type dated struct {
+	fs.FileInfo
+	modified time.Time
+}
+
+func (d dated) ModTime() time.Time { return d.modified }
+
 // Update makes the masks of a marked folder that are missing or wrong, and those of the files that have been replaced.
-// It reports whether it has made any. The caller syncs them.
-func Update(dir string, replaced []string) (changed bool, err error) {
+// times overrules the files' own. It reports whether it has made any. The caller syncs them.
+func Update(dir string, replaced []string, times map[string]time.Time) (changed bool, err error) {
 	masks, isMarked := Of(dir)
 	if !isMarked {
 		return false, nil
 	}
 	_, err = os.Lstat(masks)
-	u := &update{dir: dir, masks: masks, replaced: replaced, isNew: errors.Is(err, fs.ErrNotExist)}
+	u := &update{dir: dir, masks: masks, replaced: replaced, times: times, isNew: errors.Is(err, fs.ErrNotExist)}
 	u.spare = filepath.Join(filepath.Dir(masks), spareName)
 	if u.isNew {
 		return true, u.makeAll()
@@ -58,6 +82,7 @@ type update struct {
 	dir, masks     string
 	spare          string // where masks are made, since one that is half made would show zeros
 	replaced       []string
+	times          map[string]time.Time
 	isNew, changed bool
 	// others take whole folders, since files that are made in one wait for each other.
 	others errgroup.Group
@@ -102,6 +127,9 @@ func (u *update) folder(name string) error {
 
 func (u *update) file(name string, entry fs.DirEntry) error {
 	file, err := entry.Info()
+	if modified, given := u.times[name]; given {
+		file = Dated(file, modified)
+	}
 	switch path := filepath.Join(u.masks, name); {
 	case err != nil:
 		return err
