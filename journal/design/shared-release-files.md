@@ -7,7 +7,7 @@ Topic: Data and ownership. A release's archive holds what has changed, and names
 | Option | Why not |
 |---|---|
 | A pool of files by content, linked at unpacking | Each release keeps its whole archive, about a quarter of its size, and the time to make and send it. Not built |
-| A manifest and a pool, with no archives | A second store, with its own transfer, repair and collection, beside the one that old releases need. Sharing between tenants tells one what another has. Not built |
+| A manifest and a pool, with no archives | A second store, with its own transfer, repair and collection, beside the one that old releases need. Sharing between tenants tells one what another has. Not built, though [packages now have a pool](pooled-packages.md) |
 | Layers, mounted as an overlay | Changes what a wake mounts and what an image names. Not built |
 | **An archive that borrows** | Chosen. Outside `stack/bundle`, a release is still one digest and one folder |
 
