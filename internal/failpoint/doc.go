@@ -32,6 +32,7 @@ const (
 	Owner      Guard = "owner"      // an account's token reaches only that account's apps
 	Suspension Guard = "suspension" // the apps of a suspended account follow it
 	Book       Guard = "book"       // an account gets the usage of its app before that is deleted
+	Audit      Guard = "audit"      // a line of the audit is on two disks before its call goes on
 
 	Refusal  Guard = "refusal"  // a refusal is sent as soon as it is decided
 	Answer   Guard = "answer"   // a request that has failed is told so

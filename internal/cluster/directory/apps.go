@@ -61,6 +61,11 @@ func (d *Directory) HintApp(ctx context.Context, name string) (App, error) {
 	return a, err
 }
 
+// PeekApp is Lookup from any one replica, which may also lack a new name.
+func (d *Directory) PeekApp(ctx context.Context, name string) (App, error) {
+	return decodeApp(d.Peek(ctx, appKeyPrefix+name))
+}
+
 // Lookup returns the app that has a name now, or ErrNotFound.
 func (d *Directory) Lookup(ctx context.Context, name string) (App, error) {
 	return decodeApp(d.Get(ctx, appKeyPrefix+name))

@@ -43,3 +43,17 @@ func TestWhatShowsSecretsOrRowsIsClosedToReaders(t *testing.T) {
 		require.False(t, reader.Allows(routes[pattern], "shop"), pattern)
 	}
 }
+
+func TestEachChangeReadOfSecretsAndConsoleIsAuditedUnderItsOwnName(t *testing.T) {
+	var unaudited []string
+	names := map[string]bool{}
+	for pattern, needs := range Routes() {
+		name := CallName(pattern)
+		require.Regexp(t, `^[a-z-]+$`, name, "add it to callNames")
+		require.False(t, names[name], name)
+		if names[name] = true; !isAudited(pattern, needs) && (needs.IsAboutApp() && needs != token.View || !strings.HasPrefix(pattern, "GET ")) {
+			unaudited = append(unaudited, name)
+		}
+	}
+	require.ElementsMatch(t, []string{"upload", "check-up", "list-archive"}, unaudited)
+}

@@ -18,6 +18,7 @@ import (
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/format"
 	"tidewell/internal/front/account"
+	"tidewell/internal/front/audit"
 	"tidewell/internal/front/route"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
@@ -52,6 +53,8 @@ func explain(err error) *client.Error {
 		return failure(http.StatusNotFound, "%v; `tidewell accounts list` shows them", err)
 	case is(account.ErrCeiling, account.ErrSuspended, account.ErrUnproven):
 		return failure(http.StatusForbidden, "%v", err)
+	case is(audit.ErrSpent):
+		return failure(http.StatusForbidden, "%v", err)
 	case is(account.ErrExists, stack.ErrSuspended):
 		return failure(http.StatusConflict, "%v", err)
 	case is(ledger.ErrNoPoint):
@@ -68,7 +71,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusConflict, "%v", err)
 	case is(repair.ErrUnaccounted):
 		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)
-	case is(stack.ErrUnavailable, stack.ErrUnknown, directory.ErrUnavailable, peer.ErrUnreachable, placement.ErrNoRoom, context.DeadlineExceeded):
+	case is(stack.ErrUnavailable, stack.ErrUnknown, directory.ErrUnavailable, peer.ErrUnreachable, placement.ErrNoRoom, audit.ErrUnrecorded, context.DeadlineExceeded):
 		return failure(http.StatusServiceUnavailable, "%v; see `tidewell nodes`, and try again", err)
 	case is(context.Canceled): // a client that has gone itself reads no answer
 		return failure(http.StatusBadGateway, "the call was cut short, as when a node stops: check its effect with `tidewell status`, and try again or call another node: %v", err)

@@ -20,6 +20,7 @@ import (
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/account"
+	"tidewell/internal/front/audit"
 	"tidewell/internal/front/domain"
 	"tidewell/internal/front/requests"
 	"tidewell/internal/front/route"
@@ -43,6 +44,7 @@ type Options struct {
 	Router   *route.Router
 	Domains  *domain.Keeper
 	Requests *requests.Recorder
+	Audit    *audit.Log
 	// CheckNewHost fails for a host name at which a new app could not be served.
 	CheckNewHost func(host string) error
 	// Archiver is nil on a node that uploads nothing. OpenArchive takes "" for the node's own.
@@ -62,12 +64,12 @@ type API struct {
 	homes     *upstream.Peers
 	creations *creations
 	// uploaded is by token, and tried by app: the bundles of its deploys, failed ones too.
-	calls, uploads, builds, logReads, bills turns
-	orders                                  orders
-	expiring                                sync.Map // the IDs that WatchExpiry watches
-	suspensions                             turns    // by stack, so that the last to record has read its account last
-	lastRoster                              atomic.Pointer[keptRoster]
-	ranking                                 sync.Mutex // see serveTop
+	calls, uploads, builds, logReads, bills, searches turns
+	orders                                            orders
+	expiring                                          sync.Map // the IDs that WatchExpiry watches
+	suspensions                                       turns    // by stack, so that the last to record has read its account last
+	lastRoster                                        atomic.Pointer[keptRoster]
+	ranking                                           sync.Mutex // see serveTop
 	// public takes clients' requests, and forwarded those from other nodes.
 	public, forwarded *http.ServeMux
 	routes            map[string]token.Action
@@ -96,7 +98,7 @@ func Routes() map[string]token.Action {
 
 func (a *API) addRoutes() {
 	a.Handle("GET /v1/nodes", token.Operate, a.listNodes)
-	a.Handle("POST /v1/checkup", token.Operate, a.checkup)
+	a.Handle(checkupPattern, token.Operate, a.checkup)
 	a.Handle(drainPattern, token.Operate, a.drain)
 	a.Handle("DELETE /v1/nodes/{node}/drain", token.Operate, a.drain)
 	a.Handle("POST /v1/nodes/{node}/prepare-reboot", token.Operate, a.prepareReboot)
@@ -106,7 +108,7 @@ func (a *API) addRoutes() {
 	a.Handle("GET /v1/forks", token.Operate, a.listForks)
 	a.Handle("POST /v1/forks/{fork}/open", token.Operate, a.openFork)
 	a.Handle("DELETE /v1/forks/{fork}", token.Operate, a.dropFork)
-	a.Handle("POST /v1/archive/list", token.Operate, a.listArchive)
+	a.Handle(listArchivePattern, token.Operate, a.listArchive)
 	a.Handle("POST /v1/archive/tokens", token.Operate, a.restoreTokens)
 	a.Handle(uploadPattern, token.Upload, a.upload)
 	a.Handle("GET /v1/tokens", token.Operate, a.listTokens)
@@ -123,6 +125,8 @@ func (a *API) addRoutes() {
 	a.Handle("GET /v1/accounts/{account}/tokens", token.Administer, a.listAccountTokens)
 	a.Handle("POST /v1/accounts/{account}/tokens", token.Administer, a.createAccountToken)
 	a.Handle("DELETE /v1/accounts/{account}/tokens/{token}", token.Administer, a.revokeAccountToken)
+	a.Handle("GET /v1/accounts/{account}/audit", token.Administer, a.readAudit)
+	a.Handle("GET /v1/audit", token.Operate, a.readAudit)
 	a.Handle("GET /v1/top", token.Operate, a.top)
 	a.Handle("GET /v1/wakes", token.Operate, a.listWakes)
 	a.Handle("GET /v1/apps", token.Browse, a.listApps)
@@ -198,6 +202,9 @@ func (a *API) server(handler http.Handler) *http.Server {
 // Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name,
 // and the handler must find that app by namedApp. Likewise for {account} and namedAccount.
 func (a *API) Handle(pattern string, needs token.Action, handler Handler) {
+	if isAudited(pattern, needs) {
+		handler = a.audited(handler)
+	}
 	handler, a.routes[pattern] = a.outlastingStop(pattern, handler), needs
 	a.public.Handle(pattern, a.answering(a.authorized(needs, func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("name"); name != "" {

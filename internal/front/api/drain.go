@@ -72,6 +72,9 @@ func (a *API) drain(w http.ResponseWriter, r *http.Request) error {
 			}
 			fmt.Fprintln(events.Stderr(), line)
 		})
+		if err == nil {
+			err = a.Audit.HandOn(r.Context(), node.ID)
+		}
 		return client.End{}, cmp.Or(err, a.checkKeepsNoFork(node))
 	})
 }
