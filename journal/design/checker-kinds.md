@@ -15,6 +15,9 @@ Topic: Tests and measurements. Testers found losses and wrong answers that the c
 | `marks` | Seeks the latest nine marks and ways back in the history | `short-disk` | `marks-kept` | `rank` |
 | `restores` | Restores the app under a new name as soon as `status` calls a point archived | Any | `archive` | `upload` |
 | `bills` | Is the only visitor of one more app, and compares its usage with the last and with its own count | Any | `usage` | `tally` |
+| `accounts` | Has two accounts take turns with the same names, through forks, rewinds, restores and suspensions | Any | `accounts`, `suspensions` | `owner`, `suspension` |
+| `audits` | Deploys, visits and destroys an account's app, and reads its bill and its audit | Any | `audit`, `usage` | `audit`, `book` |
+| `recoveries` | Orders `recover --all` every few seconds, which mends names and accounts while they change. No quorum is lost for good, since that would break the other promises by design | Any | `accounts`, `orders` | |
 
 **Choice.** The loads are off unless named, so that the tests in CI keep their load and their time. `TestExtraLoadsKeepTheirPromises` and `TestExtraLoadsReportTheirRemovedGuards` run under `long`, and `scripts/check-promises` runs all six together.
 

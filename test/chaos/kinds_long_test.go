@@ -19,6 +19,8 @@ var extraKinds = []struct{ guard, flags, faults, promise string }{
 	{"tally", "--also bills", "kill,partition,pause,restart,kill-all", check.Usage},
 	{"owner", "--also accounts,restores --rewind-every 20s --calm 20s", "kill,partition,pause", check.Accounts},
 	{"suspension", "--also accounts --calm 20s", "kill,partition", check.Suspensions},
+	{"audit", "--also audits,accounts,recoveries --calm 20s", "kill,wipe,partition,kill-all", check.Audit},
+	{"book", "--also audits", "kill,partition,pause,restart,kill-all", check.Usage},
 }
 
 func TestExtraLoadsKeepTheirPromises(t *testing.T) {

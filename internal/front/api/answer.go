@@ -114,7 +114,7 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 // streamed answers with the Events of work. An error before any output is returned
 // instead, so that the call can still be taken to another node.
 func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End, error)) error {
-	w.Header().Set("Content-Type", "application/cbor-seq")
+	w.Header().Set("Content-Type", eventsType)
 	control := http.NewResponseController(w)
 	events := client.NewEventWriter(impatientWriter{w, control.SetWriteDeadline, control.Flush})
 	end, err := work(events)

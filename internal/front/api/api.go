@@ -202,7 +202,7 @@ func (a *API) server(handler http.Handler) *http.Server {
 // Handle adds a call for the tokens that allow its action. A {name} in the pattern is an app's name,
 // and the handler must find that app by namedApp. Likewise for {account} and namedAccount.
 func (a *API) Handle(pattern string, needs token.Action, handler Handler) {
-	if isAudited(pattern, needs) {
+	if handler = gatheringEvents(handler); isAudited(pattern, needs) {
 		handler = a.audited(handler)
 	}
 	handler, a.routes[pattern] = a.outlastingStop(pattern, handler), needs

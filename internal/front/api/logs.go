@@ -88,7 +88,7 @@ func (a *API) showLog(w http.ResponseWriter, r *http.Request, view logView) erro
 	}
 	done = sync.OnceFunc(done)
 	defer done()
-	if r.Header.Get("Accept") == "application/json" {
+	if wantsJSON(r) {
 		lines, _ := a.storedLines(r.Context(), view, home, count)
 		all := make([]any, len(lines))
 		for i, line := range lines {

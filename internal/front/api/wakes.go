@@ -20,8 +20,8 @@ const (
 	maxWakes     = 500
 )
 
-// nodeWake is a wake and where it happened.
-type nodeWake struct {
+// NodeWake is a wake and where it happened.
+type NodeWake struct {
 	stack.Wake
 	Name string `json:"name"`
 	Node string `json:"node"`
@@ -54,7 +54,7 @@ func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), summariesTimeout)
 	defer cancel()
 	var mu sync.Mutex // guards all
-	all := []nodeWake{}
+	all := []NodeWake{}
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		if node.Health != member.Up {
@@ -70,12 +70,12 @@ func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
 			defer mu.Unlock()
 			for _, wake := range wakes {
 				if only == "" || wake.ID == only {
-					all = append(all, nodeWake{wake, wake.ID.Name(), node.Name})
+					all = append(all, NodeWake{wake, wake.ID.Name(), node.Name})
 				}
 			}
 		})
 	}
 	calls.Wait()
-	slices.SortFunc(all, func(x, y nodeWake) int { return y.Began.Compare(x.Began) })
+	slices.SortFunc(all, func(x, y NodeWake) int { return y.Began.Compare(x.Began) })
 	return Answer(w, all[:min(len(all), maxWakes)], nil)
 }

@@ -20,7 +20,7 @@ import (
 const (
 	compareCall, mergeCall, unevenCall, handOnCall = "audit.compare", "audit.merge", "audit.uneven", "audit.hand-on"
 
-	tendGap = 10 * time.Second
+	tendGap, leastTendGap = 10 * time.Second, time.Second
 	// roundGap is how often all is compared, for the sake of damaged and old disks.
 	roundGap   = 24 * time.Hour
 	mergeBytes = 4 << 20
@@ -80,8 +80,21 @@ func (l *Log) Run(ctx context.Context) {
 	if failpoint.Removed(failpoint.Audit) {
 		return
 	}
+	returned := make(chan struct{}, 1)
+	l.members.OnUp(func(peer.ID) {
+		select {
+		case returned <- struct{}{}:
+		default:
+		}
+	})
 	var round time.Time
-	for isFailing := false; wait.For(ctx, tendGap); {
+	for isFailing := false; wait.For(ctx, leastTendGap); {
+		select {
+		case <-returned:
+		case <-time.After(tendGap):
+		case <-ctx.Done():
+			return
+		}
 		var err error
 		if time.Since(round) > roundGap {
 			round, err = time.Now(), errors.Join(l.files.expire(time.Now()), l.doubtAll())

@@ -26,22 +26,36 @@ type customer struct {
 
 func (d *driver) signUp(ctx context.Context) error {
 	for _, letter := range []string{"a", "b"} {
-		operator := d.nodes[0].api
-		made, err := operator.CreateAccount(ctx, client.NewAccount{Name: fmt.Sprintf("chaos-%d-%s", d.opts.Seed%1e9, letter)})
+		c, err := d.newCustomer(ctx, letter)
 		if err != nil {
 			return err
-		}
-		secret, err := operator.CreateAccountToken(ctx, made.Name, client.NewToken{Name: "admin", Role: token.Admin})
-		if err != nil {
-			return err
-		}
-		c := customer{Account: made}
-		for _, n := range d.nodes {
-			c.via = append(c.via, client.New(n.API, secret))
 		}
 		d.customers = append(d.customers, c)
 	}
 	return nil
+}
+
+func (d *driver) newCustomer(ctx context.Context, letter string) (c customer, err error) {
+	operator := d.nodes[0].api
+	if c.Account, err = operator.CreateAccount(ctx, client.NewAccount{Name: fmt.Sprintf("chaos-%d-%s", d.opts.Seed%1e9, letter)}); err != nil {
+		return c, err
+	}
+	secret, err := operator.CreateAccountToken(ctx, c.Name, client.NewToken{Name: "admin", Role: token.Admin})
+	for _, n := range d.nodes {
+		c.via = append(c.via, client.New(n.API, secret))
+	}
+	return c, err
+}
+
+// orderRecoveries has the directory and the accounts mended while names change hands.
+func (d *driver) orderRecoveries(ctx context.Context, random *rand.Rand) {
+	repeat(ctx, random, 3*time.Second, func(ctx context.Context) {
+		order := &history.Order{Verb: history.Recover}
+		_ = d.order(order, func() error {
+			defer func() { order.Reached = d.whatIsReached(ctx) }()
+			return Pick(random, d.nodes).api.Recover(ctx, "", "", io.Discard)
+		})
+	})
 }
 
 // ownedNames are those of an account's app, its fork, and its copy from the archive.

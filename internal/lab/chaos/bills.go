@@ -23,14 +23,7 @@ func (d *driver) readBills(ctx context.Context, random *rand.Rand) {
 			isDeployed = deploy(ctx) == nil
 			return
 		}
-		for range random.IntN(10) {
-			switch response, _, err := d.post(ctx, Pick(random, d.nodes), d.host(name), "/billed", nil); {
-			case err == nil && response.Header.Get(proxy.ErrorHeader) == "":
-				counted.Answered++
-			case err != nil || response.StatusCode != http.StatusServiceUnavailable:
-				counted.Doubtful++
-			}
-		}
+		d.runUp(ctx, random, name, &counted)
 		if random.IntN(3) == 0 {
 			return // so that some counts go by a seal, or are lost
 		}
@@ -42,4 +35,15 @@ func (d *driver) readBills(ctx context.Context, random *rand.Rand) {
 			d.record.Add(history.Entry{Bill: &bill})
 		}
 	})
+}
+
+func (d *driver) runUp(ctx context.Context, random *rand.Rand, name string, counted *history.Bill) {
+	for range random.IntN(10) {
+		switch response, _, err := d.post(ctx, Pick(random, d.nodes), d.host(name), "/billed", nil); {
+		case err == nil && response.Header.Get(proxy.ErrorHeader) == "":
+			counted.Answered++
+		case err != nil || response.StatusCode != http.StatusServiceUnavailable:
+			counted.Doubtful++
+		}
+	}
 }

@@ -55,7 +55,7 @@ type Options struct {
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 	// Also is empty so that a seed's load stays what it was. Give all of them to a long run: see journal/design/checker-kinds.md.
-	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts,bills" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts, bills."`
+	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts,bills,audits,recoveries" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts, bills, audits, recoveries."`
 }
 
 // Extra is a load that a run has only if asked.
@@ -71,6 +71,8 @@ const (
 	Bills        Extra = "bills"        // of one more app are read
 	Restores     Extra = "restores"     // of the app that is rewound, from the nodes' archive
 	Accounts     Extra = "accounts"     // take turns with one name, and are suspended
+	Audits       Extra = "audits"       // of an account whose app comes and goes are read, with its bills
+	Recoveries   Extra = "recoveries"   // are ordered, though no quorum is lost for good
 )
 
 func (o Options) has(extra Extra) bool { return slices.Contains(o.Also, extra) }
@@ -129,6 +131,7 @@ type driver struct {
 	web              *http.Client
 	lastID           atomic.Int64
 	rewinder         *rewinder // may be nil
+	audited          customer
 	customers        []customer
 	// copies maps a request's ID to the call that its outbound copy will complete.
 	copies sync.Map
@@ -244,6 +247,12 @@ func prepare(ctx context.Context, cluster Cluster, opts Options, record *history
 			return err
 		})
 	}
+	if opts.has(Audits) {
+		deploys.Go(func() (err error) {
+			d.audited, err = d.newCustomer(ctx, "c")
+			return err
+		})
+	}
 	if opts.has(Accounts) {
 		deploys.Go(func() error { return d.signUp(ctx) })
 	}
@@ -353,6 +362,12 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	if d.opts.has(Bills) {
 		start(func(random *rand.Rand) { d.readBills(ctx, random) })
+	}
+	if d.opts.has(Audits) {
+		start(func(random *rand.Rand) { d.comeAndGo(ctx, random) })
+	}
+	if d.opts.has(Recoveries) {
+		start(func(random *rand.Rand) { d.orderRecoveries(ctx, random) })
 	}
 	clients.Wait()
 }

@@ -74,6 +74,20 @@ type End struct {
 	BootFailure string `cbor:"71,keyasint,omitempty"`
 }
 
+// Outcome is a streamed call's whole answer, for a caller that accepts only JSON.
+type Outcome struct {
+	// Error comes with a status that is not 200.
+	Error string `json:"error,omitempty"`
+	// Output is the end of what the call has printed.
+	Output string `json:"output"`
+
+	Version     int    `json:"version,omitempty"`
+	URL         string `json:"url,omitempty"`
+	Bundle      string `json:"bundle,omitempty"`
+	Undo        uint64 `json:"undo,omitempty"`
+	BootFailure string `json:"boot_failure,omitempty"`
+}
+
 // maxEventBytes bounds the output in one Event.
 const maxEventBytes = 256 << 10
 

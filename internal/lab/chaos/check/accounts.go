@@ -19,3 +19,12 @@ func checkSuspensions(r *run, v *Verdict) {
 		}
 	}
 }
+
+func checkAudit(r *run, v *Verdict) {
+	v.Evidence = "changes that had taken effect, and were sought in an audit that called itself whole"
+	for _, o := range r.Orders {
+		if v.Cases += o.Sought; len(o.Unaudited) > 0 {
+			v.violate("%v the audit of %s lacks %v", o.End, o.Target, o.Unaudited)
+		}
+	}
+}

@@ -5,8 +5,12 @@ import "tidewell/internal/lab/chaos/history"
 // checkUsage lets a fault lose the counts since the last bill, and nothing else.
 func checkUsage(r *run, v *Verdict) {
 	v.Evidence = "bills that were compared with the last, and with their client's count"
-	for i := 1; i < len(r.Bills); i++ {
-		last, bill := r.Bills[i-1], r.Bills[i]
+	latest := map[string]*history.Bill{}
+	for _, bill := range r.Bills {
+		last := latest[bill.Account]
+		if latest[bill.Account] = bill; last == nil {
+			continue
+		}
 		between := history.Span{Start: last.Start, End: bill.End}
 		switch v.Cases++; {
 		case bill.Requests < last.Requests || bill.AwakeSeconds < last.AwakeSeconds || bill.CPUSeconds < last.CPUSeconds:

@@ -42,6 +42,7 @@ const (
 	Usage        = "usage"
 	Accounts     = "accounts"
 	Suspensions  = "suspensions"
+	Audit        = "audit"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -92,6 +93,7 @@ var promises = []struct {
 	{Archive, false, checkArchive},
 	{Accounts, false, checkAccounts},
 	{Suspensions, false, checkSuspensions},
+	{Audit, false, checkAudit},
 	{Usage, false, checkUsage},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},

@@ -9,4 +9,6 @@ type Bill struct {
 	// Answered requests got the app's response, and Doubtful ones may have reached it.
 	Answered int64 `json:"answered"`
 	Doubtful int64 `json:"doubtful"`
+	// Account is empty for the bill of one app.
+	Account string `json:"account,omitempty"`
 }

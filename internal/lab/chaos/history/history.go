@@ -154,8 +154,10 @@ const (
 	Unarchive     Verb = "restore-cluster"
 	Visit         Verb = "visit" // an app that one of those two has made
 	PrepareReboot Verb = "prepare-reboot"
-	Flood         Verb = "flood"   // a stack with more requests than its app can answer
-	Own           Verb = "own"     // any step of an account's turn with a name
+	Flood         Verb = "flood" // a stack with more requests than its app can answer
+	Own           Verb = "own"   // any step of an account's turn with a name
+	Recover       Verb = "recover"
+	ReadAudit     Verb = "read-audit"
 	Suspend       Verb = "suspend" // an account
 )
 
@@ -181,6 +183,9 @@ type Order struct {
 	// Visits counts the requests that followed a suspension, and Served those that an app answered.
 	Visits int `json:"visits,omitempty"`
 	Served int `json:"served,omitempty"`
+	// Sought counts the changes that were known to have taken effect when an audit was read, and Unaudited lists those that it lacked.
+	Sought    int      `json:"sought,omitempty"`
+	Unaudited []string `json:"unaudited,omitempty"`
 }
 
 // Reach is an app that an account got at, and the account for which that app was deployed.
