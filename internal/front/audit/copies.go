@@ -37,9 +37,9 @@ func (l *Log) serveCompare(_ context.Context, _ peer.ID, c comparison) (differin
 		p := page{c.Trail, day}
 		if err := p.check(); err != nil {
 			return nil, err
-		} else if content, err := l.files.read(p); err != nil {
+		} else if own, err := l.files.digest(p); err != nil {
 			return nil, err
-		} else if digestOf(content) != digest {
+		} else if own != digest {
 			differing = append(differing, day)
 		}
 	}
@@ -107,6 +107,7 @@ func (l *Log) Run(ctx context.Context) {
 }
 
 func (l *Log) doubtAll() error {
+	l.files.digests.Clear()
 	trails, err := l.files.trails()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -180,10 +181,10 @@ func (l *Log) copyTo(ctx context.Context, t Trail, node peer.ID) error {
 	}
 	c := comparison{Trail: t, Digests: map[string]uint64{}}
 	for _, p := range pages {
-		if content, err := l.files.read(p); err != nil { // the other copies must do
+		if digest, err := l.files.digest(p); err != nil { // the other copies must do
 			l.logger.Warn("a page of the audit cannot be read", "error", err)
 		} else if !isExpired(p, time.Now()) {
-			c.Digests[p.Day] = digestOf(content)
+			c.Digests[p.Day] = digest
 		}
 	}
 	differing, err := ask[[]string](ctx, l, node, compareCall, c)

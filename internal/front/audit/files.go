@@ -41,6 +41,7 @@ type files struct {
 	dir string
 
 	merging sync.Mutex
+	digests sync.Map // a knownDigest by page, until the next daily round
 	mu      sync.Mutex
 	// recent has the pages whose names are known to be synced, with the bytes that each token has added since. It is emptied daily.
 	recent map[page]map[string]int
@@ -124,6 +125,27 @@ func digestOf(content []byte) (digest uint64) {
 		digest += hash
 	}
 	return digest
+}
+
+type knownDigest struct {
+	bytes  int64
+	digest uint64
+}
+
+// digest reads a page only if it has grown, so that a trail which is compared often costs only today's.
+func (f *files) digest(p page) (uint64, error) {
+	info, err := os.Stat(f.pathOf(p))
+	if err != nil {
+		return 0, unlessAbsent(err)
+	} else if known, ok := f.digests.Load(p); ok && known.(knownDigest).bytes == info.Size() {
+		return known.(knownDigest).digest, nil
+	}
+	content, err := f.read(p)
+	now := knownDigest{int64(len(content)), digestOf(content)}
+	if err == nil {
+		f.digests.Store(p, now)
+	}
+	return now.digest, err
 }
 
 // merge adds those of the lines that the page lacks.

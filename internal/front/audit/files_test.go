@@ -31,9 +31,11 @@ func TestATornOrDamagedLineSpoilsNoOtherAndIsMergedBack(t *testing.T) {
 	content, _ := f.read(p)
 	require.Len(t, newest(Query{}.linesIn(content), 10), 1)
 
+	before, _ := f.digest(p)
 	require.NoError(t, f.merge(p, whole))
+	after, _ := f.digest(p)
+	require.Equal(t, []uint64{digestOf(third), digestOf(whole)}, []uint64{before, after})
 	mended, _ := f.read(p)
-	require.Equal(t, digestOf(whole), digestOf(mended))
 	require.Len(t, mended, len(content)+len(first)+len(second))
 }
 

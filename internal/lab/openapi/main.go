@@ -92,14 +92,16 @@ func (s *schemas) responses(answer any) object {
 	case either:
 		return ok(asJSON(object{"oneOf": []any{s.of(answer[0], false), s.of(answer[1], false)}}))
 	case kind:
-		if answer == upgraded {
+		switch answer {
+		case upgraded:
 			return object{"101": object{"description": "A two-way stream, after Upgrade: " + client.Protocol + ". Use the command line for this call."}}
-		} else if answer == metrics {
+		case metrics:
 			return ok(object{"text/plain": object{}})
+		default:
+			content := asJSON(s.of(client.Outcome{}, false))
+			content["application/cbor-seq"] = object{}
+			return ok(content)
 		}
-		content := asJSON(s.of(client.Outcome{}, false))
-		content["application/cbor-seq"] = object{}
-		return ok(content)
 	}
 	return ok(asJSON(s.of(answer, false)))
 }
