@@ -110,6 +110,29 @@ func TestALostReplicasSuccessorIsSuppliedBeforeItVotes(t *testing.T) {
 	require.EqualValues(t, nodes[3].id(), supplied.Load())
 }
 
+func TestACopyWaitsForItsTurnAtBothEnds(t *testing.T) {
+	nodes := newNodes(t, 4)
+	pinReplicas(nodes)
+	var sent, received, supplied atomic.Bool
+	for _, n := range nodes {
+		turn := map[bool]*atomic.Bool{false: &sent, true: &received}[n == nodes[3]]
+		n.cfg.Hooks.AwaitCopy = func(context.Context) { turn.Store(true) }
+		n.cfg.Hooks.Supply = func(context.Context, app.ID, peer.ID) error {
+			supplied.Store(true)
+			assert.True(t, sent.Load(), "the sender's turn")
+			assert.True(t, received.Load(), "the receiver's turn")
+			return nil
+		}
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	requireOnly(nodes, a)
+	nodes[0].stop()
+	nodes[1].Members.Retire(a.Replicas[0])
+	requireOnly(nodes[1:], a)
+	require.True(t, supplied.Load())
+}
+
 func TestACopyThatALostNodeHadBegunIsDroppedAtOnce(t *testing.T) {
 	nodes := newNodes(t, 4)
 	pinReplicas(nodes)

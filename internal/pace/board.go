@@ -17,6 +17,7 @@ type notes struct {
 	urgent, faulted latest
 	wakes           [16]atomic.Uint64 // that have yet to answer, by their stacks' tags
 	stillAt         atomic.Uint64     // when the background last began to stand still
+	copiedAt        atomic.Uint64     // when a replica's copy last took a turn
 }
 
 // latest has the notes of the two latest distinct stacks, latest first.

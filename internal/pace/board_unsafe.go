@@ -14,7 +14,7 @@ import (
 // BoardsDir is where a machine's nodes meet. It is in memory, since faults write there.
 const BoardsDir = "/dev/shm/tidewell-disks"
 
-// boardsName changes with the layout of notes.
+// boardsName changes when a field of notes moves.
 const boardsName = "boards.1"
 
 const boardCount, boardBytes = 1024, 256

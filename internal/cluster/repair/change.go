@@ -19,6 +19,7 @@ import (
 
 const (
 	changeCall  = "repair.change"
+	turnCall    = "repair.turn"
 	leadTimeout = 5 * time.Second
 	// jobTimeout only frees a slot that is stuck. It allows for a large, paced copy.
 	jobTimeout = time.Hour
@@ -50,8 +51,8 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	if j.outlive {
 		return r.outlive(ctx, id, members, j.Fresh)
 	}
-	if _, isStack := directory.StackOf(id); isStack && r.MakeWay != nil && !r.Members.Self().Draining {
-		r.MakeWay(ctx, string(id))
+	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining {
+		r.makeWay(ctx, id, j.Fresh)
 	}
 	if err := r.supply(ctx, id, j.Fresh); err != nil {
 		return err
@@ -84,6 +85,27 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 		r.Logger.Info("moved a replica", "app", stack.Name(), "why", j.why, "from", r.nameOf(j.Old), "to", r.nameOf(j.Fresh))
 	}
 	return r.Directory.SetReplicas(ctx, stack, members)
+}
+
+// makeWay waits for the wakes at both ends. The receiver is last: after a loss in one zone, all copies go to the rest of that zone.
+func (r *Repairer) makeWay(ctx context.Context, id group.ID, to peer.ID) {
+	if r.MakeWay != nil {
+		r.MakeWay(ctx, string(id))
+	}
+	if r.AwaitCopy == nil || to == 0 || to == r.self {
+		return
+	}
+	r.AwaitCopy(ctx)
+	ctx, stop := r.whileAnswering(ctx, to)
+	defer stop()
+	_, _ = peer.Call[struct{}](ctx, r.Members.Peers, to, turnCall, struct{}{}) // an earlier release has no turns
+}
+
+func (r *Repairer) serveTurn(ctx context.Context, _ peer.ID, _ struct{}) (struct{}, error) {
+	if r.AwaitCopy != nil {
+		r.AwaitCopy(ctx)
+	}
+	return struct{}{}, nil
 }
 
 func (r *Repairer) isUp(id peer.ID) bool {

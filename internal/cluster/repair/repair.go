@@ -76,6 +76,8 @@ type Hooks struct {
 	DataBytes func(id app.ID) int64
 	// MakeWay puts a copy off while wakes need the node.
 	MakeWay func(ctx context.Context, stack string)
+	// AwaitCopy returns when this node's machine has a turn for one more copy, in either direction.
+	AwaitCopy func(ctx context.Context)
 	// Supply has a node store what a replica needs besides its log and its machine. It is called
 	// before that node votes, and again before this one leaves. After an error no member is dropped.
 	Supply func(ctx context.Context, id app.ID, to peer.ID) error
@@ -174,6 +176,7 @@ func Start(opts Options) *Repairer {
 	r.risks.Store(new(Risks))
 	r.drain.ticket = newTicket()
 	peer.Handle(opts.Members.Peers, changeCall, r.serveChange)
+	peer.Handle(opts.Members.Peers, turnCall, r.serveTurn)
 	peer.Handle(opts.Members.Peers, drainCall, r.serveDrain)
 	peer.Handle(opts.Members.Peers, pollCall, r.servePoll)
 	peer.Handle(opts.Members.Peers, censusCall, r.serveCensus)
