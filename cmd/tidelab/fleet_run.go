@@ -29,12 +29,17 @@ func (v *fleetTimes) Run() error {
 type fleetCheck struct {
 	Dirs     []string `arg:"" type:"existingdir" help:"Folders with the machines' --out, at any depth."`
 	Examples int      `default:"5" help:"How many failures of each kind to show."`
+	Machines bool     `help:"Only list each machine's CPU, steal, disk and network in each storm."`
 }
 
 func (v *fleetCheck) Run() error {
 	records, err := fleet.LoadRecords(v.Dirs...)
 	if err != nil {
 		return err
+	}
+	if v.Machines {
+		fleet.PrintMachines(records, os.Stdout)
+		return nil
 	}
 	return fleet.Check(records, v.Examples, os.Stdout)
 }

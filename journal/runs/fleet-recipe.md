@@ -2,7 +2,7 @@
 
 Topic: Tests and measurements. The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run.
 
-[The questions](fleet-questions.md) say why, and [the stages](#the-stages) are below.
+[The questions](fleet-questions.md) say why, and [the stages](#the-stages) are below. The sizes and the flags here are those of the first run. Since then the driver has [stricter terms](fleet-strict.md#the-terms), and no machine kills its own nodes.
 
 ## The commands
 

@@ -21,7 +21,7 @@ import (
 	"tidewell/test/harness"
 )
 
-// Five pretend machines: one is killed and runs its command again, and one dies in a storm, and is lost with its record.
+// Five pretend machines. In a storm one is killed and runs its command again, and one dies, and is lost with its record.
 func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	dir, binary := harness.TempDir(t), harness.Binary(t, false)
 	share := fleet.Share{
@@ -56,12 +56,14 @@ func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	for i, host := range times.Machines {
 		machines.Go(func() {
 			out := map[bool]string{false: "fetched", true: "lost"}[i == 1]
-			if i == 0 {
+			if i <= 1 {
 				untilFault, cancel := context.WithDeadline(ctx, times.FaultStart(0))
 				defer cancel()
 				play(untilFault, host, out)
 			}
-			play(ctx, host, out)
+			if i != 1 {
+				play(ctx, host, out)
+			}
 		})
 	}
 	var records map[string]fleet.Record
@@ -81,7 +83,7 @@ func TestAFleetsRunOutlastsItsMachines(t *testing.T) {
 	for _, line := range []string{
 		`stacks made: 5\n`, `apps registered: 50\n`, `apps listed at the end: 55\n`, `machines that started again: 1\n`,
 		`apps still short of a replica: 0\n`, `\nstorm 1, even +5 `, `\naudit +5 .* 0\n`, `\ndurable +kept`, `\nlinearizable +kept`,
-		`\nstorm 2, even, with machines killed +5 `, `stacks that passed on every replica: 14\n`, `idle, its worst, in MB`,
+		`\nstorm 2, even, with faults +5 `, `stacks that passed on every replica: 14\n`, `idle, its worst, in MB`,
 		`planted losses that the audit found: 4\n`,
 	} {
 		assert.Regexp(t, line, printed.String())

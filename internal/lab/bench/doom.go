@@ -11,80 +11,101 @@ import (
 )
 
 const (
-	// balancerLag is how long clients are still sent to a dead machine.
+	// balancerLag is how long clients are still sent to a machine that has fallen silent.
 	balancerLag = 5 * time.Second
 	// doomedPatience is how long they wait there: twice the time in which a live node must refuse.
 	doomedPatience = 10 * time.Second
+	// So many stacks of a machine keep falling asleep, from churnAhead before its pause is due.
+	churnedStacks, churnAhead = 4, time.Second
+	// A sleep that takes longer than caughtAfter has met the pause.
+	caughtAfter = 3 * time.Second
 )
 
-// Doom is the death of some machines during a storm.
+// HomeFails tags the requests to a stack whose home meets a fault in the storm.
+const HomeFails = "its home fails"
+
+// Doom is the failure of some machines during a storm.
 type Doom struct {
-	Machines []string
-	At       time.Time
-	RepairAt time.Time
-	Series   string // of the requests that enter at those machines
+	Machines   []string
+	Paused     []string // those of them that are to be caught in mid-sleep
+	At, Latest time.Time
+	// SilentSince is zero for a machine that still answers.
+	SilentSince func(machine string) time.Time
 }
 
 func (d Doom) takes(n client.Node) bool { return slices.Contains(d.Machines, n.Machine) }
 
-func (d Doom) takesEntry(nodes []client.Node, v visit) bool {
-	return d.takes(nodes[v.entry%len(nodes)])
+func (d Doom) isShunned(machine string) bool {
+	since := d.SilentSince(machine)
+	return !since.IsZero() && time.Since(since) > balancerLag
 }
 
-func (d Doom) takesHome(nodes []client.Node, s *stack) bool {
-	return slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Name == s.home && d.takes(n) })
+func (r *run) isHomeOn(machines []string, s *stack) bool {
+	return slices.ContainsFunc(r.nodes, func(n client.Node) bool { return n.Name == s.home && slices.Contains(machines, n.Machine) })
 }
 
-// visit sends one request and judges the answer. One that enters at a doomed machine is also recorded apart.
-// If it is lost with that machine, a new one through another stands for it, so that every stack is woken.
-func (r *run) visit(ctx context.Context, s *stack, v visit, how request) report.Sample {
+// visit sends one request and judges the answer. One that is lost with its entry is a miss.
+func (r *run) visit(ctx context.Context, s *stack, v visit, how request) (sample report.Sample) {
 	if len(r.doom.Machines) == 0 {
 		return r.visitOnce(ctx, s, v, how)
 	}
-	if r.doom.takesEntry(r.nodes, v) && how.due.Before(r.doom.At.Add(balancerLag)) {
-		patient, cancel := context.WithTimeout(ctx, doomedPatience)
-		defer cancel()
-		atDoomed := how
-		atDoomed.entryMayDie = true
-		sample := r.tagByDoom(s, r.visitOnce(patient, s, v, atDoomed))
-		if r.record(r.doom.Series, s, sample); sample.Miss != report.Unreached {
-			return sample
-		}
-		v, how.due = s.draw(rand.IntN(s.routes())), time.Now()
-		how.mayBeAwake = true // by the lost one
+	if entry := r.nodes[v.entry%len(r.nodes)]; r.doom.takes(entry) && !r.doom.isShunned(entry.Machine) {
+		sample = r.visitAtDoomed(ctx, s, v, how)
+	} else {
+		sample = r.visitOnce(ctx, s, r.spared(v), how)
 	}
-	return r.tagByDoom(s, r.visitOnce(ctx, s, r.spared(r.doom, v), how))
+	if r.isHomeOn(r.doom.Machines, s) {
+		sample.Tags = append(sample.Tags, HomeFails)
+	}
+	return sample
 }
 
-// Revive sends one request to each stack that died awake with its home, and has had none since.
+// visitAtDoomed follows a wake that is lost with another request, so that every stack is woken. That one counts only if it is wrong.
+func (r *run) visitAtDoomed(ctx context.Context, s *stack, v visit, how request) report.Sample {
+	patient, cancel := context.WithTimeout(ctx, doomedPatience)
+	defer cancel()
+	how.entryMayDie = true
+	sample := r.visitOnce(patient, s, v, how)
+	if sample.Miss == report.Unreached && how.wakes {
+		r.record("", s, r.visitOnce(ctx, s, r.spared(usualVisit(s)), request{due: time.Now(), mayBoot: true}))
+	}
+	return sample
+}
+
+// churn keeps a stack falling asleep until its machine's pause catches it in the act, and then asks for it elsewhere.
+func (r *run) churn(ctx context.Context, s *stack) {
+	_ = sleepUntil(ctx, r.doom.At.Add(-churnAhead))
+	for ctx.Err() == nil && time.Now().Before(r.doom.Latest) {
+		brief, cancel := context.WithTimeout(ctx, caughtAfter)
+		series := ""
+		if err := r.api.Sleep(brief, s.name); err != nil {
+			series = "requests to stacks whose sleep the pause broke off"
+		}
+		cancel()
+		sample := r.visitOnce(ctx, s, r.spared(usualVisit(s)), request{due: time.Now(), mayBoot: true})
+		if r.record(series, s, sample); series != "" || sample.WaitMS > milliseconds(caughtAfter) {
+			return
+		}
+	}
+}
+
+// Revive sends one request to each stack whose home failed and is still its home. It may have died awake.
 func (p *Part) Revive(ctx context.Context, series string, doom Doom) {
 	r := p.r
+	r.doom = doom
+	defer func() { r.doom = Doom{} }()
 	_ = forAll(r.stacks, len(r.stacks), func(s *stack) error {
-		if doom.takesHome(r.nodes, s) {
-			r.record(series, s, r.visitOnce(ctx, s, r.spared(doom, usualVisit(s)), request{due: time.Now(), mayBoot: true}))
+		if r.isHomeOn(doom.Machines, s) {
+			r.record(series, s, r.visitOnce(ctx, s, r.spared(usualVisit(s)), request{due: time.Now(), mayBoot: true}))
 		}
 		return nil
 	})
 }
 
-// spared returns v with an entry that does not die.
-func (r *run) spared(doom Doom, v visit) visit {
-	for doom.takesEntry(r.nodes, v) {
+// spared returns v with an entry that does not fail.
+func (r *run) spared(v visit) visit {
+	for len(r.doom.Machines) > 0 && r.doom.takes(r.nodes[v.entry%len(r.nodes)]) {
 		v.entry = rand.Int()
 	}
 	return v
-}
-
-func (r *run) tagByDoom(s *stack, sample report.Sample) report.Sample {
-	tag := "after the kill"
-	switch {
-	case time.Now().Before(r.doom.At):
-		tag = "before the kill"
-	case r.doom.takesHome(r.nodes, s):
-		tag = "its home was killed"
-	case sample.At.After(r.doom.RepairAt):
-		tag = "once repair was due"
-	}
-	sample.Tags = append(sample.Tags, tag)
-	return sample
 }

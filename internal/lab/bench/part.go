@@ -8,7 +8,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -28,7 +30,7 @@ type Part struct {
 // NewPart drives the cluster at config.API, and adds what it measures to results.
 func NewPart(config Config, prefix string, results *report.Report, out io.Writer) *Part {
 	r := newRun(config, results, out)
-	r.prefix, r.hurried = prefix, true
+	r.prefix = prefix
 	return &Part{r: r}
 }
 
@@ -96,7 +98,7 @@ type Storm struct {
 	Doom         Doom
 }
 
-// Blow puts the stacks to sleep until the storm's start, and wakes each, whether or not it got to sleep.
+// Blow puts the stacks to sleep until the storm's start, and wakes each. One whose sleep was not cold in time is a miss.
 func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	r := p.r
 	if err := p.listNodes(ctx); err != nil {
@@ -104,36 +106,65 @@ func (p *Part) Blow(ctx context.Context, storm Storm) error {
 	}
 	r.enterAtHome = storm.AtHome
 	defer func() { r.enterAtHome, r.doom = false, Doom{} }()
-	early, cancel := context.WithDeadline(ctx, storm.Start)
-	defer cancel()
 	plan := r.planStorm(r.stacks, storm.SurgePercent)
-	unready := forAll(plan, len(plan), func(a arrival) error {
+	_ = forAll(plan, len(plan), func(a arrival) error {
 		if latest := storm.SleepBy.Add(-firstIdleTimes * r.Idle); a.seeded.After(latest) {
 			a.seeded = latest
 		}
-		if err := r.makeReady(early, a); err != nil {
-			return fmt.Errorf("%s was not ready: %w", a.name, err)
-		}
+		a.coolBy(ctx, storm.Start, func(ctx context.Context) error { return r.makeReady(ctx, a) })
 		return nil
 	})
 	r.report.AddFigure(storm.Series+": ready before the start", "s", time.Until(storm.Start).Seconds())
 	r.doom = storm.Doom
+	var churned atomic.Int32
 	failed := forAll(plan, len(plan), func(a arrival) error {
+		if a.savedAt >= 0 && sleepUntil(ctx, storm.Start.Add(a.savedAt)) == nil {
+			a.coolBy(ctx, storm.Start.Add(a.due), func(ctx context.Context) error { return r.putToSleep(ctx, a.stack, 0) })
+		}
+		a.savedAt = -1
 		err := r.arrive(ctx, a, storm.Start, weather{series: storm.Series})
-		if err != nil { // it counts all the same
+		if a.noteNotCold(""); err != nil { // it counts all the same
 			r.record(storm.Series, a.stack, report.Sample{What: a.name, Miss: report.Failed, Detail: err.Error()})
+		} else if r.isHomeOn(r.doom.Paused, a.stack) && time.Now().Before(r.doom.At) && churned.Add(1) <= churnedStacks {
+			r.churn(ctx, a.stack)
 		}
 		return err
 	})
-	return errors.Join(unready, failed, r.countHandedOn(ctx, r.stacks, storm.Series))
+	return errors.Join(failed, r.countHandedOn(ctx, r.stacks, storm.Series))
 }
 
-// Sleep puts all the stacks to sleep, and out of the page cache.
+// coolBy notes a step towards a cold sleep that has failed, or has not ended in time.
+func (s *stack) coolBy(ctx context.Context, deadline time.Time, step func(context.Context) error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		s.noteNotCold(fmt.Sprintf("%.300s", strings.ReplaceAll(err.Error(), "\n", "; ")))
+	}
+}
+
+func (s *stack) noteNotCold(why string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notCold = why
+}
+
+// Cool puts all the stacks to sleep and out of the page cache, for a storm that another machine will blow.
+func (p *Part) Cool(ctx context.Context, deadline time.Time) error {
+	if err := p.listNodes(ctx); err != nil { // an empty cache is filled first
+		return err
+	}
+	return forAll(p.r.stacks, len(p.r.stacks), func(s *stack) error {
+		s.coolBy(ctx, deadline, func(ctx context.Context) error { return p.r.putToSleep(ctx, s, p.r.Idle) })
+		return nil
+	})
+}
+
+// Sleep puts all the stacks to sleep, for an audit.
 func (p *Part) Sleep(ctx context.Context) error {
 	if err := p.listNodes(ctx); err != nil { // an empty cache is filled first
 		return err
 	}
-	return forAll(p.r.stacks, len(p.r.stacks), func(s *stack) error { return p.r.putToSleep(ctx, s, 0) })
+	return forAll(p.r.stacks, len(p.r.stacks), func(s *stack) error { return errors.Join(p.r.refill(ctx, s), p.r.seal(ctx, s)) })
 }
 
 // Churn keeps some stack falling asleep until ctx ends, so that a fault finds one in the act.
@@ -156,6 +187,7 @@ type Kept struct {
 	Boot    string         `json:"boot"`
 	Acked   []int64        `json:"acked"`
 	Unsure  bool           `json:"unsure,omitempty"` // its cache may be empty
+	NotCold string         `json:"not_cold,omitempty"`
 }
 
 // Stacks describes the stacks as they are now.
@@ -164,7 +196,7 @@ func (p *Part) Stacks() (all []Kept) {
 	defer p.made.Unlock()
 	for _, s := range p.r.stacks {
 		s.mu.Lock()
-		all = append(all, Kept{s.id, s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked), s.unsure})
+		all = append(all, Kept{s.id, s.name, s.runtime, s.size, s.data.Seed, s.boot, slices.Clone(s.acked), s.unsure, s.notCold})
 		s.mu.Unlock()
 	}
 	return all
@@ -173,6 +205,7 @@ func (p *Part) Stacks() (all []Kept) {
 func (k Kept) stack() *stack {
 	s := newStack(k.Name, spec{runtime: k.Runtime, size: k.Size}, k.Seed)
 	s.id, s.boot, s.acked, s.unsure = k.ID, k.Boot, slices.Clone(k.Acked), k.Unsure
+	s.notCold, s.broughtBack = k.NotCold, true
 	return s
 }
 

@@ -42,8 +42,8 @@ type request struct {
 	isNew   bool   // the client has no connection, although the stack is awake
 	mayBoot bool   // a cold start is planned: follow Retry-After with the clock running
 	avoid   string // a node not to enter through
-	// entryMayDie excuses the stack from a broken connection, and mayBeAwake a wake from waking it.
-	entryMayDie, mayBeAwake bool
+	// entryMayDie excuses the stack from a broken connection.
+	entryMayDie bool
 	// send, if set, chooses the way.
 	send func(context.Context, realapp.Request) (response, error)
 }
@@ -90,6 +90,7 @@ func (r *run) sendUntilAdmitted(ctx context.Context, s *stack, v visit, how requ
 	for {
 		resp, err := send(ctx, transport, r.entryFor(s, v.entry, how.avoid), s.host, v.Request)
 		v.entry = rand.Int()
+		v = r.spared(v)
 		s.noteUse()
 		if err != nil || resp.StatusCode != http.StatusServiceUnavailable || !how.mayBoot {
 			return resp, err
@@ -193,7 +194,7 @@ func (r *run) visitOnce(ctx context.Context, s *stack, v visit, how request) rep
 		return miss(report.Wrong, wrong)
 	case booted && !how.mayBoot:
 		return miss(report.Cold, r.whyCold(ctx, s))
-	case how.wakes && resp.Header.Get("Tidewell-Wake") == "" && !how.mayBoot && !how.mayBeAwake:
+	case how.wakes && resp.Header.Get("Tidewell-Wake") == "" && !how.mayBoot:
 		return miss(report.NotAWake, "no Tidewell-Wake header")
 	}
 	return sample

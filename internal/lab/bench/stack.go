@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	settleTimeout  = 2 * time.Minute // a first standby copy of a large image is paced
-	hurriedTimeout = 15 * time.Second
-	settlePoll     = 100 * time.Millisecond
+	settleTimeout = 2 * time.Minute // a first standby copy of a large image is paced
+	settlePoll    = 100 * time.Millisecond
 	// A stack that has just booted idles this many times longer. About 50 s after its heap
 	// stops growing V8 compacts all of it, which a real idle timeout would leave time for.
 	firstIdleTimes = 5
@@ -43,6 +42,7 @@ type stack struct {
 	hold        io.Closer          // keeps it awake until its first idle is nearly over
 	restsLong   bool               // after its next or last wake
 	broughtBack bool               // to its home since the last storm, which left it asleep
+	notCold     string             // why its next wake is a miss, in a storm that does not wait
 
 	mu       sync.Mutex // guards all below
 	boot     string     // of the app that answered last
@@ -156,10 +156,6 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
-	timeout := settleTimeout
-	if r.hurried {
-		timeout = hurriedTimeout
-	}
 	for gap, began := settlePoll, time.Now(); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
 		left := r.watcher.Observe(r.pids).Of(s.id)
 		if left == "" {
@@ -169,11 +165,8 @@ func (r *run) evict(ctx context.Context, s *stack) error {
 			}
 			left = fmt.Sprint(pages, " pages in the page cache")
 		}
-		if time.Since(began) > timeout {
-			return fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, timeout, left)
-		}
-		if err := sleepUntil(ctx, time.Now().Add(gap)); err != nil {
-			return err
+		if time.Since(began) > settleTimeout || sleepUntil(ctx, time.Now().Add(gap)) != nil {
+			return errors.Join(fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, time.Since(began).Round(time.Second), left), ctx.Err())
 		}
 	}
 	return nil

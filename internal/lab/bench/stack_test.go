@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,15 +16,20 @@ import (
 )
 
 func TestATimetableDoesNotTakeAStackThatIsHeldOpenForCold(t *testing.T) {
-	dir, s := t.TempDir(), &stack{id: "held.0123"}
+	dir, s := t.TempDir(), &stack{id: "held.0123", dice: newDice(1)}
 	file, err := os.Create(filepath.Join(dir, string(s.id)))
 	require.NoError(t, err)
 	defer file.Close()
 	synctest.Test(t, func(t *testing.T) {
-		r := &run{hurried: true, report: new(report.Report), cluster: &cluster{local: machine.Nodes{dir}, pids: []int{os.Getpid()}}}
+		r := &run{Config: Config{Rate: 1}, out: io.Discard, report: new(report.Report), cluster: &cluster{local: machine.Nodes{dir}, pids: []int{os.Getpid()}}}
 		began := time.Now()
-		require.ErrorContains(t, r.evict(t.Context(), s), "a node holds")
-		require.Less(t, time.Since(began), 2*hurriedTimeout)
+		s.coolBy(t.Context(), began.Add(15*time.Second), func(ctx context.Context) error { return r.evict(ctx, s) })
+		require.Contains(t, s.notCold, "a node holds")
+		require.Equal(t, 15*time.Second, time.Since(began))
+
+		plain := report.Sample{WaitMS: 100}
+		require.NoError(t, r.recordAndFollow(t.Context(), arrival{stack: s, followShare: 1}, request{}, "storm", plain, false))
+		require.Equal(t, 1, r.report.Count(report.Warm), "its next wake is a miss")
 	})
 }
 

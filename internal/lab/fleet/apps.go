@@ -23,8 +23,11 @@ type Apps struct {
 	Folder   string `default:"examples/hello" type:"existingdir" help:"The apps' files."`
 	Command  string `default:"node server.js" help:"The apps' web command."`
 	Parallel int    `default:"32" help:"Deploys at once."`
-	AtHome   bool   `help:"Deploy through the first node, and make this machine's nodes the homes in turn. It needs far fewer connections."`
+	AtHome   bool   `help:"Deploy through the first three nodes, and make this machine's nodes the homes in turn. It needs far fewer connections."`
 }
+
+// homeEntries is more than one, since a node that shares its machine makes one app at a time.
+const homeEntries = 3
 
 // deployTries allows for a deploy that meets a shard on the move.
 const deployTries = 8
@@ -37,7 +40,7 @@ func Register(ctx context.Context, c *dev.Cluster, apps Apps, first, end int, pr
 	workers, ctx := errgroup.WithContext(ctx)
 	entries := min(apps.Parallel, len(c.Nodes))
 	if apps.AtHome {
-		entries = 1
+		entries = min(entries, homeEntries)
 	}
 	var apis []*client.Client
 	var digest string

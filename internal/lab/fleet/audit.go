@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/lab/bench"
 	"tidewell/internal/wait"
 )
 
@@ -20,20 +21,22 @@ func (p *player) recordAddr(host string) string {
 }
 
 func (p *player) serveRecord(w http.ResponseWriter, r *http.Request) {
-	http.ServeFile(w, r, recordPath(p.Out, p.opts.Host))
+	if r.URL.Path != healthPath {
+		http.ServeFile(w, r, recordPath(p.Out, p.opts.Host))
+	}
 }
 
-// inherit copies the record of a ward that is about to be destroyed, and returns it.
+// inherit copies the record of a ward whose stacks this machine takes over, and returns it.
 func (p *player) inherit(ctx context.Context) (last *Record) {
 	doom, ward := p.times.doom(), p.times.ward(p.opts.Host)
-	if !slices.Contains(doom.hosts, ward) {
+	if !p.times.losesStacks(ward) {
 		return nil
 	}
 	latest := doom.start
 	if p.times.hasLastStorm() {
-		latest = p.times.lastStorm().Start.Add(-p.times.Lull / 4)
+		latest = p.times.handOver().Add(p.times.Lull / 4)
 	}
-	p.stage(ctx, "copy a doomed machine's record", latest, func(ctx context.Context) (err error) {
+	p.stage(ctx, "copy a victim's record", latest, func(ctx context.Context) (err error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			var r Record
 			if r, err = p.fetchRecord(ctx, ward); err != nil {
@@ -44,7 +47,7 @@ func (p *player) inherit(ctx context.Context) (last *Record) {
 				break
 			}
 		}
-		if last == nil {
+		if last == nil || !slices.Contains(doom.hosts, ward) {
 			return err
 		}
 		copied := *last
@@ -55,11 +58,7 @@ func (p *player) inherit(ctx context.Context) (last *Record) {
 }
 
 func (p *player) fetchRecord(ctx context.Context, host string) (Record, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.recordAddr(host), nil)
-	if err != nil {
-		return Record{}, err
-	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := p.get(ctx, host, "/")
 	if err != nil {
 		return Record{}, err
 	}
@@ -68,8 +67,8 @@ func (p *player) fetchRecord(ctx context.Context, host string) (Record, error) {
 }
 
 // audit checks the stacks and the apps of this machine, and of one that was destroyed.
-func (p *player) audit(ctx context.Context, hosts []string, awaitLoad func()) {
-	t, stacks := p.times, p.part.Stacks()
+func (p *player) audit(ctx context.Context, hosts []string, stacks []bench.Kept, awaitLoad func()) {
+	t := p.times
 	wait.For(ctx, time.Until(t.loadEnd()))
 	var repairing sync.WaitGroup
 	repairing.Go(func() { p.awaitRepair(ctx, hosts) })

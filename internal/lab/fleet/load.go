@@ -84,7 +84,7 @@ func (p *player) noteFaults(record *history.Writer) {
 		}
 		planned := history.Fault{Kind: f.kind, Span: history.Span{Start: history.Time(f.start.UnixMicro()), End: history.Time(end.UnixMicro())}}
 		for _, host := range f.hosts {
-			for i := range p.NodeCount {
+			for i := range p.nodesOn(host) {
 				planned.Nodes = append(planned.Nodes, nodeName(host, i))
 			}
 		}

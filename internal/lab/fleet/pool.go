@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/report"
 )
@@ -16,8 +17,7 @@ import (
 // Names in a record that its reader relies on.
 const (
 	lastSleepStage = "last sleep"
-	withKills      = "with machines killed"
-	atDoomed       = ": requests that entered at those"
+	withFaults     = "with faults"
 	stormFigure    = "in a storm, "
 
 	stacksMade    = "stacks made"
@@ -27,6 +27,7 @@ const (
 	stacksPassed  = "stacks that passed on every replica"
 	replicasWrong = "replicas that lost or doubled a write"
 	appsStranded  = "apps without a quorum"
+	faultsUnseen  = "times that a machine saw no fault in another's time"
 )
 
 const wakeLimitMS = 500
@@ -46,7 +47,7 @@ func newPool(records map[string]Record) *pool {
 	p := &pool{stages: map[string][]Stage{}, counts: map[string]int{}}
 	for _, host := range slices.Sorted(maps.Keys(records)) {
 		r := records[host]
-		p.machines, p.stacks, p.apps = r.Machines, r.Machines*r.Planned.Stacks, r.Machines*r.Planned.Apps
+		p.machines, p.stacks, p.apps = r.Machines, p.stacks+r.Planned.Stacks, p.apps+r.Planned.Apps
 		if r.Done {
 			p.done++
 		}
@@ -71,12 +72,6 @@ func Check(records map[string]Record, examples int, w io.Writer) error {
 	misses := p.misses(verdicts)
 	p.addWaitsOnceConnected()
 	p.results.Print(w)
-	for _, series := range p.results.Series {
-		if isWakes(series) {
-			fmt.Fprint(w, "\n", series.Name)
-			series.PrintPaths(w)
-		}
-	}
 	fmt.Fprintf(w, "\nrecords of %d of %d machines, %d of them finished\n", len(records), p.machines, p.done)
 	printSome(w, "machines with wakes over the limit in an even storm", slowMachines(records), examples)
 	p.printStages(w)
@@ -94,11 +89,16 @@ func Check(records map[string]Record, examples int, w io.Writer) error {
 		}
 		printSome(w, series.Name+", misses and cold starts", lines, examples)
 	}
+	printStrains(w, records, false)
+	printPhases(w, records)
 	if len(misses) > 0 {
 		return errors.New("the run fell short:\n  " + strings.Join(misses, "\n  "))
 	}
 	return nil
 }
+
+// PrintMachines gives what each machine did in each phase of each storm.
+func PrintMachines(records map[string]Record, w io.Writer) { printStrains(w, records, true) }
 
 func printSome(w io.Writer, title string, lines []string, examples int) {
 	if len(lines) > 0 {
@@ -132,14 +132,8 @@ func slowMachines(records map[string]Record) (lines []string) {
 				}
 			}
 		}
-		line := fmt.Sprintf("%3d on %s", late, host)
-		for _, f := range r.Results.Figures {
-			if strings.HasPrefix(f.Name, stormFigure) && strings.HasPrefix(f.Unit, "%") {
-				line += fmt.Sprintf("; %s %v %s", strings.TrimPrefix(f.Name, stormFigure), f.Values, f.Unit)
-			}
-		}
 		if late > 0 {
-			lines = append(lines, line)
+			lines = append(lines, fmt.Sprintf("%3d on %s, with a steal of up to %.0f%%", late, host, r.stealIn(stormSeries)))
 		}
 	}
 	slices.Sort(lines)
@@ -177,6 +171,7 @@ func (p *pool) misses(verdicts check.Report) (all []string) {
 	want(stacksMade, p.counts[stacksMade], p.stacks)
 	want(appsMade, p.counts[appsMade], p.apps)
 	want(appsShort, p.counts[appsShort], 0)
+	want(faultsUnseen, p.counts[faultsUnseen], 0)
 	want(appsStranded, p.counts[appsStranded], 0)
 	want("wrong answers", p.results.Count(report.Wrong), 0)
 	answered := 0
@@ -188,9 +183,12 @@ func (p *pool) misses(verdicts check.Report) (all []string) {
 		if !isEven(series) {
 			continue
 		}
-		if !strings.Contains(series.Name, withKills) { // what ran on those must fail or boot
-			want(series.Name+": misses", misses, 0)
+		if !isWakes(series) { // what ran on a machine that failed must fail or boot
+			misses = len(slices.DeleteFunc(slices.Clone(series.Samples), func(s report.Sample) bool {
+				return s.Miss == "" || s.Miss == report.Unreached || slices.Contains(s.Tags, bench.HomeFails)
+			}))
 		}
+		want(series.Name+": misses", misses, 0)
 		if isWakes(series) {
 			if want(series.Name+": wakes", len(series.Samples), p.stacks); p99 > wakeLimitMS {
 				all = append(all, fmt.Sprintf("%s: p99 is %.0f ms, over %d", series.Name, p99, wakeLimitMS))

@@ -24,6 +24,7 @@ const (
 	recordSuffix = ".record.gz"
 	stormSeries  = "storm"
 	auditSeries  = "audit"
+	tracesKept   = 15 // in each series
 )
 
 // Record is what one machine has found so far. It is small enough to fetch from a thousand.
@@ -37,6 +38,10 @@ type Record struct {
 	Planned struct{ Stacks, Apps int } `json:"planned"`
 	Counts  map[string]int             `json:"counts"` // which are added up over the machines
 	Results *report.Report             `json:"results"`
+	Strains []Strain                   `json:"strains,omitempty"`
+	// FaultAt is when it saw the last storm's first fault, and RepairAt from when repair was due by that.
+	FaultAt  time.Time `json:"fault_at,omitzero"`
+	RepairAt time.Time `json:"repair_at,omitzero"`
 	// Verdicts are on the history of its load, which stays in the machine's folder.
 	Verdicts []check.Verdict `json:"verdicts"`
 	Stacks   []bench.Kept    `json:"stacks,omitempty"` // until they are audited
@@ -57,8 +62,14 @@ func (r Record) save(dir string) error {
 	results := &report.Report{}
 	results.Add(r.Results)
 	for _, series := range results.Series {
+		traced := 0
 		for i, s := range series.Samples {
-			series.Samples[i] = brief(s, isWakes(series))
+			if s = brief(s, isWakes(series)); len(s.Traces) > 0 {
+				if traced++; traced > tracesKept {
+					s.Traces = nil
+				}
+			}
+			series.Samples[i] = s
 		}
 	}
 	r.Results = results
@@ -74,6 +85,9 @@ func (r Record) save(dir string) error {
 func brief(s report.Sample, isWake bool) report.Sample {
 	if !isWake && s.Miss == "" && s.Detail == "" {
 		return report.Sample{WaitMS: math.Ceil(10*s.WaitMS) / 10}
+	}
+	if !isWake {
+		s.PhasesMS = nil
 	}
 	phases := map[string]float64{}
 	for name, tookMS := range s.PhasesMS {
@@ -115,7 +129,7 @@ func LoadRecords(dirs ...string) (map[string]Record, error) {
 				return err
 			}
 			r, err := loadRecord(path)
-			if known := records[r.Host]; err == nil && !known.Done && len(r.Stages) >= len(known.Stages) {
+			if known := records[r.Host]; err == nil && (r.Done && !known.Done || r.Done == known.Done && len(r.Stages) >= len(known.Stages)) {
 				records[r.Host] = r
 			}
 			return err

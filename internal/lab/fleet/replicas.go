@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,7 +38,8 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 	}
 	if run, err := history.Load(p.historyPath()); err == nil { // a machine that met a fault drove no load
 		for name, audit := range run.Audits {
-			checks[name] = func(ctx context.Context) error { return p.compareRows(ctx, name, audit.Contents) }
+			want := &stored{audit.Contents, openCalls(run, name)}
+			checks[name] = func(ctx context.Context) error { return p.compareRows(ctx, name, want) }
 		}
 	}
 	p.count(stacksDue, len(checks))
@@ -47,7 +47,7 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 	var audits errgroup.Group
 	var mu sync.Mutex
 	var failures error
-	audits.SetLimit(replicasAtOnce)
+	audits.SetLimit(max(replicasAtOnce, len(checks)/10)) // so a machine with a ward takes no longer
 	for name, check := range checks {
 		audits.Go(func() error {
 			passed, err := p.throughEachReplica(ctx, name, check)
@@ -142,7 +142,7 @@ func (p *player) checkAt(ctx context.Context, name, node string, check func(cont
 }
 
 // compareRows holds a test stack to what its first audit saw, which the checker has judged.
-func (p *player) compareRows(ctx context.Context, name string, want witness.Contents) error {
+func (p *player) compareRows(ctx context.Context, name string, want *stored) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+p.Nodes[0].HTTP+witness.AuditPath, nil)
 	if err != nil {
 		return err
@@ -159,15 +159,7 @@ func (p *player) compareRows(ctx context.Context, name string, want witness.Cont
 	} else if err := json.NewDecoder(response.Body).Decode(&got); err != nil {
 		return err
 	}
-	if got.Unsound != "" || !slices.Equal(byID(got.Rows), byID(want.Rows)) || !slices.Equal(got.Appended, want.Appended) {
-		return fmt.Errorf("%w: %d rows and %d lines are not the %d and %d of its first audit %s",
-			bench.ErrBadRows, len(got.Rows), len(got.Appended), len(want.Rows), len(want.Appended), got.Unsound)
-	}
-	return nil
-}
-
-func byID(rows []witness.Row) []witness.Row {
-	return slices.SortedFunc(slices.Values(rows), func(a, b witness.Row) int { return cmp.Compare(a.ID, b.ID) })
+	return want.compare(got)
 }
 
 func (p *player) historyPath() string { return filepath.Join(p.opts.Dir, "history.jsonl.gz") }

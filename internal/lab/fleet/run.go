@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,21 +25,24 @@ import (
 
 // Share is what each machine adds to the fleet. Its tags make it flags.
 type Share struct {
-	Out       string        `required:"" type:"path" help:"Folder for this machine's record. It must outlast a loss of power."`
-	Programs  string        `required:"" type:"existingdir" help:"Where 'tidelab apps' built the apps."`
-	Witness   string        `required:"" type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server."`
-	NodeCount int           `name:"nodes" default:"3" help:"Nodes on each machine."`
-	Apps      int           `default:"400" help:"Apps that each machine registers and never starts."`
-	Parallel  int           `default:"8" help:"How many of those it deploys at once."`
-	Stacks    int           `default:"5" help:"Reference stacks for each node, which the storms wake."`
-	Runtimes  []string      `default:"node,python" help:"Their apps, as in bench."`
-	HeapMB    int           `default:"128" help:"Their heaps are half, once and twice this."`
-	DBMB      int           `name:"db-mb" default:"25" help:"Their data in PostgreSQL."`
-	CacheMB   int           `default:"12" help:"Their data in Redis."`
-	Idle      time.Duration `default:"11s" help:"How long they idle before each sleep."`
-	Follow    time.Duration `default:"6s" help:"How long requests follow each wake."`
-	Rate      float64       `default:"16" help:"Requests a second to the busiest stack of the load that meets the faults."`
+	Out       string         `required:"" type:"path" help:"Folder for this machine's record. It must outlast a loss of power."`
+	Programs  string         `required:"" type:"existingdir" help:"Where 'tidelab apps' built the apps."`
+	Witness   string         `required:"" type:"existingfile" help:"The test app, built from internal/lab/chaos/witness/server."`
+	NodeCount int            `name:"nodes" default:"3" help:"Nodes on each machine."`
+	NodesOn   map[string]int `placeholder:"HOST=N" help:"Machines with another number of nodes, and apps in proportion. Tell all machines."`
+	Apps      int            `default:"400" help:"Apps that each machine registers and never starts."`
+	Parallel  int            `default:"8" help:"How many of those it deploys at once."`
+	Stacks    int            `default:"5" help:"Reference stacks for each node, which the storms wake."`
+	Runtimes  []string       `default:"node,python" help:"Their apps, as in bench."`
+	HeapMB    int            `default:"128" help:"Their heaps are half, once and twice this."`
+	DBMB      int            `name:"db-mb" default:"25" help:"Their data in PostgreSQL."`
+	CacheMB   int            `default:"12" help:"Their data in Redis."`
+	Idle      time.Duration  `default:"11s" help:"How long they idle before each sleep."`
+	Follow    time.Duration  `default:"6s" help:"How long requests follow each wake."`
+	Rate      float64        `default:"16" help:"Requests a second to the busiest stack of the load that meets the faults."`
 }
+
+func (s Share) nodesOn(host string) int { return cmp.Or(s.NodesOn[host], s.NodeCount) }
 
 // player is one machine's part in a run.
 type player struct {
@@ -48,18 +52,19 @@ type player struct {
 	api      *client.Client // of its first node
 	part     *bench.Part
 	progress io.Writer
+	silent   silences
 
 	mu     sync.Mutex // guards record, but not its Results
 	record Record
 }
 
 // Play runs this machine's nodes until ctx ends, and meanwhile plays its part. If an earlier
-// call left a record, the machine has lost its power: it starts its nodes, and joins in again from the last storm.
+// call left a record, the machine has lost its power: it starts its nodes, and joins in again from the audit.
 func Play(ctx context.Context, opts Options, times *Timetable, share Share, progress io.Writer) error {
 	if !slices.Contains(times.Machines, opts.Host) {
 		return fmt.Errorf("--host %s: it is not among --machines", opts.Host)
 	}
-	if min(share.NodeCount, share.Parallel, share.Stacks, share.HeapMB, share.DBMB, share.CacheMB) < 1 || share.Apps < 0 {
+	if min(share.NodeCount, share.nodesOn(opts.Host), share.Parallel, share.Stacks, share.HeapMB, share.DBMB, share.CacheMB) < 1 || share.Apps < 0 {
 		return errors.New("use 1 or more for --nodes, --parallel, --stacks and the sizes")
 	}
 	opts.NodeFlags = append(opts.NodeFlags, fmt.Sprint("--repair-after=", times.RepairAfter))
@@ -94,7 +99,7 @@ func Play(ctx context.Context, opts Options, times *Timetable, share Share, prog
 		}
 	}
 	wait.For(ctx, time.Until(times.start().Add(times.SeedsFirst)))
-	if err := f.Grow(share.NodeCount); err != nil {
+	if err := f.Grow(share.nodesOn(opts.Host)); err != nil {
 		return err
 	}
 	p.part = bench.NewPart(p.benchConfig(), p.prefix(opts.Host)+"ref-", p.record.Results, progress)
@@ -119,7 +124,7 @@ func (p *player) openRecord() (resumed bool, err error) {
 		return true, err
 	}
 	p.record = Record{Host: p.opts.Host, Machines: len(p.times.Machines), Counts: map[string]int{}, Results: &report.Report{Headline: stormSeries}}
-	p.record.Planned.Stacks, p.record.Planned.Apps = p.NodeCount*p.Stacks, p.Apps
+	p.record.Planned.Stacks, p.record.Planned.Apps = p.nodesOn(p.opts.Host)*p.Stacks, p.Apps*p.nodesOn(p.opts.Host)/p.NodeCount
 	p.record.Counts[fmt.Sprintf("machines with %d cores, of platform %08x", runtime.NumCPU(), platform.Here().Build>>32)] = 1
 	return false, os.MkdirAll(p.Out, 0o755)
 }
@@ -162,13 +167,16 @@ func (p *player) playAll(ctx context.Context) {
 	}
 	idling.Wait()
 	var meeting sync.WaitGroup
-	for _, f := range t.passingFaults() {
+	for _, f := range t.faults() {
 		if slices.Contains(f.hosts, p.opts.Host) {
 			meeting.Go(func() { p.meet(ctx, f) })
 		}
 	}
-	if slices.Contains(t.victims(), p.opts.Host) || t.LastStorm == "none" {
+	if !t.hasLastStorm() {
 		p.stage(ctx, lastSleepStage, t.loadEnd(), p.part.Sleep)
+	} else if p.isVictim() {
+		p.stage(ctx, lastSleepStage, t.peak(), func(ctx context.Context) error { return p.part.Cool(ctx, t.handOver()) })
+		p.evictBefore(ctx, t.lastStorm())
 	}
 	meeting.Wait()
 	p.finish(ctx, loading.Wait)
@@ -179,38 +187,42 @@ func (p *player) blow(ctx context.Context, storm bench.Storm) {
 		var watching sync.WaitGroup
 		defer watching.Wait()
 		watching.Go(func() { p.watch(ctx, storm) })
+		if storm.Doom.SilentSince = p.silent.of; len(storm.Doom.Machines) > 0 {
+			watching.Go(func() { p.checkVictims(ctx) })
+		}
 		return p.part.Blow(ctx, storm)
 	})
 }
 
-// finish plays the last storm and the audits. A doomed machine leaves its stacks to another.
+// finish plays the last storm and the audits. The nodes of a machine that is lost run on, unheard.
 func (p *player) finish(ctx context.Context, awaitLoad func()) {
-	t := p.times
+	t, hosts := p.times, []string{p.opts.Host}
 	if slices.Contains(t.Destroy, p.opts.Host) {
-		if t.hasLastStorm() && wait.For(ctx, time.Until(t.doom().start)) {
-			p.Kill()
-			fmt.Fprintln(p.progress, time.Now().Format(time.TimeOnly), "killed this machine's nodes")
-		}
-		<-ctx.Done()
+		return
+	} else if t.losesStacks(p.opts.Host) {
+		p.audit(ctx, hosts, nil, awaitLoad)
 		return
 	}
-	hosts := []string{p.opts.Host}
 	if inherited := p.inherit(ctx); inherited != nil {
-		p.part.Adopt(inherited.Stacks)
-		hosts = append(hosts, inherited.Host)
+		if p.part.Adopt(inherited.Stacks); slices.Contains(t.Destroy, inherited.Host) {
+			hosts = append(hosts, inherited.Host)
+		}
 	}
 	if t.hasLastStorm() {
 		p.blow(ctx, t.lastStorm())
-		p.part.Revive(ctx, "boots of the stacks that died awake, all at once", t.lastStorm().Doom)
+		p.part.Revive(ctx, "afterwards, to the stacks whose home had failed, all at once", t.lastStorm().Doom)
 	}
 	wait.For(ctx, time.Until(t.loadEnd().Add(-t.Lull/2))) // for other machines' last wakes
 	p.stage(ctx, "sleep before the audit", t.loadEnd().Add(t.Audit/2), p.part.Sleep)
-	p.audit(ctx, hosts, awaitLoad)
+	p.audit(ctx, hosts, p.part.Stacks(), awaitLoad)
 }
 
 // join waits for every node, and after its time only for most: some machine of a thousand never starts.
 func (p *player) join(ctx context.Context) error {
-	all, late := len(p.times.Machines)*p.NodeCount, p.times.start().Add(p.times.JoinFor)
+	all, late := 0, p.times.start().Add(p.times.JoinFor)
+	for _, host := range p.times.Machines {
+		all += p.nodesOn(host)
+	}
 	err := awaitListings(ctx, &p.Cluster, all, func(listed int) bool { return listed >= all || time.Now().After(late) && 10*listed >= 9*all })
 	if err == nil && time.Now().After(late) {
 		nodes, _ := p.api.Nodes(ctx, client.NodeQuery{State: "up"})
@@ -221,7 +233,7 @@ func (p *player) join(ctx context.Context) error {
 
 func (p *player) register(ctx context.Context) error {
 	apps := Apps{Prefix: p.prefix(p.opts.Host), Folder: filepath.Join(p.Programs, "node"), Command: "node server.js", Parallel: p.Parallel, AtHome: true}
-	made, repeats, err := Register(ctx, &p.Cluster, apps, 0, p.Apps, p.progress)
+	made, repeats, err := Register(ctx, &p.Cluster, apps, 0, p.record.Planned.Apps, p.progress)
 	p.count(appsMade, int(made))
 	p.count("deploys repeated", int(repeats))
 	return err

@@ -30,8 +30,8 @@ type Timetable struct {
 	PowerLoss []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Lose power, and run the same command again."`
 	Isolate   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are cut off from all others."`
 	Pause     []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Are paused while stacks fall asleep."`
-	Destroy   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Kill their own nodes in one more storm, and are lost for good. Keep them to one zone."`
-	LastStorm string        `group:"Faults, which you inject on time" default:"even" enum:"even,sharp,none" help:"That storm. They die in its middle, or half a second into a sharp one. With none, you destroy them after the other faults."`
+	Destroy   []string      `group:"Faults, which you inject on time" placeholder:"HOST" help:"Fall silent for good. Keep all victims to one zone."`
+	LastStorm string        `group:"Faults, which you inject on time" default:"even" enum:"even,sharp,none" help:"With --destroy, one more storm meets all faults at once: after a third of its time, or half a second into a sharp one. With none, they come in turn."`
 	Outage    time.Duration `group:"Faults, which you inject on time" default:"20s" help:"How long each fault lasts."`
 	Slack     time.Duration `group:"Faults, which you inject on time" default:"5s" help:"How late a fault may begin or end."`
 	Calm      time.Duration `group:"Faults, which you inject on time" default:"12s" help:"Load with no fault in force, before each."`
@@ -65,6 +65,11 @@ func (t *Timetable) victims() []string {
 func (t *Timetable) spared() []string {
 	victims := t.victims()
 	return slices.DeleteFunc(slices.Clone(t.Machines), func(m string) bool { return slices.Contains(victims, m) })
+}
+
+// losesStacks reports whether another machine wakes and audits host's stacks, from its faults on.
+func (t *Timetable) losesStacks(host string) bool {
+	return slices.Contains(t.Destroy, host) || t.hasLastStorm() && slices.Contains(t.victims(), host)
 }
 
 // ward returns the machine whose stacks host loads through the faults, or "". A client that met a fault
@@ -103,18 +108,25 @@ func (t *Timetable) storm(i int) bench.Storm {
 	return storm
 }
 
-// hasLastStorm reports whether machines are to kill their own nodes in a storm.
+// hasLastStorm reports whether the faults come in a storm.
 func (t *Timetable) hasLastStorm() bool { return len(t.Destroy) > 0 && t.LastStorm != "none" }
 
-// lastStorm follows the other faults.
-func (t *Timetable) lastStorm() bench.Storm {
-	series := fmt.Sprintf("%s %d, %s, %s", stormSeries, len(t.Storms)+1, t.LastStorm, withKills)
-	storm := stormOf(t.LastStorm, series, t.FaultStart(len(t.passingFaults())).Add(t.Lull))
-	peak := storm.Start.Add(t.Window / 2)
+func (t *Timetable) lastStormStart() time.Time { return t.loadStart().Add(t.Calm + t.Lull) }
+
+// peak is when the last storm's faults are due.
+func (t *Timetable) peak() time.Time {
 	if t.LastStorm == "sharp" {
-		peak = storm.Start.Add(time.Second / 2)
+		return t.lastStormStart().Add(time.Second / 2)
 	}
-	storm.Doom = bench.Doom{Machines: t.Destroy, At: peak, RepairAt: peak.Add(t.RepairAfter), Series: series + atDoomed}
+	return t.lastStormStart().Add(t.Window / 3)
+}
+
+// handOver is when the victims' stacks must be asleep, for other machines to wake in the last storm.
+func (t *Timetable) handOver() time.Time { return t.lastStormStart().Add(-t.Lull) }
+
+func (t *Timetable) lastStorm() bench.Storm {
+	storm := stormOf(t.LastStorm, fmt.Sprintf("%s %d, %s, %s", stormSeries, len(t.Storms)+1, t.LastStorm, withFaults), t.lastStormStart())
+	storm.Doom = bench.Doom{Machines: t.victims(), Paused: t.Pause, At: t.peak(), Latest: t.peak().Add(t.Slack)}
 	return storm
 }
 
@@ -129,8 +141,11 @@ func (t *Timetable) loadEnd() time.Time {
 
 func (t *Timetable) end() time.Time { return t.loadEnd().Add(t.Audit + t.EachReplica) }
 
-// FaultStart returns when the i-th of the faults that pass is due.
+// FaultStart returns when the i-th fault is due.
 func (t *Timetable) FaultStart(i int) time.Time {
+	if t.hasLastStorm() {
+		return t.peak()
+	}
 	return t.loadStart().Add(t.Calm + time.Duration(i)*(t.Outage+t.Slack+t.Calm))
 }
 
@@ -154,9 +169,6 @@ func (t *Timetable) passingFaults() (all []fault) {
 
 // doom returns the destruction, which has no hosts if none is planned.
 func (t *Timetable) doom() fault {
-	if t.hasLastStorm() {
-		return fault{history.Wipe, t.Destroy, t.lastStorm().Doom.At}
-	}
 	return fault{history.Wipe, t.Destroy, t.FaultStart(len(t.passingFaults()))}
 }
 
@@ -178,10 +190,10 @@ func (t *Timetable) Print(w io.Writer) {
 		line(t.stormStart(i), t.storm(i).Series)
 	}
 	line(t.loadStart(), "load")
+	if t.hasLastStorm() {
+		line(t.lastStormStart(), t.lastStorm().Series)
+	}
 	for _, f := range t.faults() {
-		if f.kind == history.Wipe && t.hasLastStorm() {
-			line(t.lastStorm().Start, t.lastStorm().Series)
-		}
 		if line(f.start, string(f.kind), strings.Join(f.hosts, ",")); f.kind != history.Wipe {
 			line(f.start.Add(t.Outage), "undo-"+string(f.kind))
 		}

@@ -27,27 +27,17 @@ const (
 
 // watch measures the machine, its nodes and the network during a storm.
 func (p *player) watch(ctx context.Context, storm bench.Storm) {
-	wait.For(ctx, time.Until(storm.Start.Add(-evictAhead)))
-	if err := machine.Nodes(p.benchConfig().NodeDirs).EvictSleepers(); err != nil { // other machines' too: standbys, followers and moved homes
-		fmt.Fprintln(p.progress, err)
-		p.count("storms that a machine began with files in its page cache", 1)
-	}
+	p.evictBefore(ctx, storm)
 	wait.For(ctx, time.Until(storm.Start))
 	go p.probeNetwork(ctx)
-	stalledBefore := stalls()
-	busyBefore, stolenBefore, allBefore := processorTime()
+	var straining sync.WaitGroup
+	straining.Go(func() { p.watchPhases(ctx, storm) })
 	cost, err := Sample(ctx, p.Nodes, p.times.Window)
-	if err != nil {
+	if straining.Wait(); err != nil {
 		return
 	}
-	busy, stolen, all := processorTime()
 	add := func(name, unit string, value float64) {
 		p.record.Results.AddFigure(stormFigure+name, unit, math.Round(value))
-	}
-	add("a machine's processors", "% busy", 100*(busy-busyBefore)/max(all-allBefore, 1))
-	add("its host took them away", "% of the time", 100*(stolen-stolenBefore)/max(all-allBefore, 1))
-	for resource, stalled := range stalls() {
-		add("some task waited for "+resource, "% of the time", 100*(stalled-stalledBefore[resource]).Seconds()/p.times.Window.Seconds())
 	}
 	memoryBytes, diskBytes := room(p.opts.Dir)
 	add("memory left at its end", "MB", float64(memoryBytes>>20))
@@ -55,6 +45,37 @@ func (p *player) watch(ctx context.Context, storm bench.Storm) {
 	add("its busiest node", "% of a core", cost.CPUPercent.Max)
 	add("its largest node", "MB", cost.ResidentMB.Max)
 	add("its most connected node", "connections", cost.Connections.Max)
+}
+
+func (p *player) evictBefore(ctx context.Context, storm bench.Storm) {
+	wait.For(ctx, time.Until(storm.Start.Add(-evictAhead)))
+	if err := machine.Nodes(p.benchConfig().NodeDirs).EvictSleepers(); err != nil { // other machines' too: standbys, followers and moved homes
+		fmt.Fprintln(p.progress, err)
+		p.count("storms that a machine began with files in its page cache", 1)
+	}
+}
+
+// watchPhases goes by the timetable.
+func (p *player) watchPhases(ctx context.Context, storm bench.Storm) {
+	before := p.readCounters()
+	measure := func(phase string, end time.Time) {
+		if end.After(before.at) && wait.For(ctx, time.Until(end)) {
+			now := p.readCounters()
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.record.Strains, before = append(p.record.Strains, now.since(before, phase)), now
+		}
+	}
+	last, end := storm.Series, storm.Start.Add(p.times.Window)
+	if at := storm.Doom.At; !at.IsZero() {
+		measure(storm.Series+", "+beforeFaults, at)
+		last = storm.Series + ", " + afterFaults
+		if repairAt := at.Add(p.times.RepairAfter); repairAt.Before(end) {
+			measure(last, repairAt)
+			last = storm.Series + ", " + duringRepair
+		}
+	}
+	measure(last, end)
 }
 
 // watchIdle measures the nodes just before the first storm.
@@ -75,8 +96,8 @@ func processorTime() (busy, stolen, all float64) {
 	proc, _ := procfs.NewDefaultFS()
 	stat, _ := proc.Stat()
 	cpu := stat.CPUTotal
-	busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	return busy, cpu.Steal, busy + cpu.Idle + cpu.Iowait
+	busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+	return busy, cpu.Steal, busy + cpu.Steal + cpu.Idle + cpu.Iowait
 }
 
 // stalls gives the kernel's counts of pressure, where it keeps them.
@@ -116,14 +137,14 @@ func (p *player) probeNetwork(ctx context.Context) {
 }
 
 // meet fails unless a fault keeps this process from another machine for about as long as is planned.
-// One that kills it leaves nothing to tell. Under a pause, stacks keep falling asleep.
+// One that kills it leaves nothing to tell. Under a pause, stacks keep falling asleep: by its own hand, unless another has them.
 func (p *player) meet(ctx context.Context, f fault) {
 	t, spared := p.times, p.times.spared()
 	wait.For(ctx, time.Until(f.start.Add(-t.Calm/2)))
 	p.stage(ctx, "meet "+string(f.kind), f.start.Add(t.Outage+t.Slack), func(during context.Context) error {
 		var churning sync.WaitGroup
 		defer churning.Wait()
-		if f.kind == history.Pause {
+		if f.kind == history.Pause && !t.hasLastStorm() {
 			churning.Go(func() { p.part.Churn(during) })
 		}
 		other, dialer := p.recordAddr(spared[rand.IntN(len(spared))]), net.Dialer{Timeout: time.Second}

@@ -65,17 +65,7 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\n", f.Name, f.summary())
 	}
 	_ = table.Flush()
-	awakeHeading := ""
-	if slices.ContainsFunc(r.Series, func(s *Series) bool { return awakeColumns(s.Samples) != "" }) {
-		awakeHeading = "\tawake: p50\tmax\tp99 beyond it"
-	}
-	if len(r.Series) > 0 {
-		fmt.Fprintf(table, "\nwait in ms (~: under %d samples)\tn\tp50\tp90\tp99\tmax\tmisses%s\n", samplesForP99, awakeHeading)
-	}
-	for _, series := range r.Series {
-		series.printRows(table)
-	}
-	_ = table.Flush()
+	r.PrintWaits(w)
 	for _, series := range r.Series {
 		r.printWhere(w, series)
 	}
@@ -99,6 +89,21 @@ func (r *Report) Print(w io.Writer) {
 			fmt.Fprintf(w, "%s: %s\n", f.Name, f.summary())
 		}
 	}
+}
+
+// PrintWaits writes the table of all series.
+func (r *Report) PrintWaits(w io.Writer) {
+	table, awakeHeading := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), ""
+	if slices.ContainsFunc(r.Series, func(s *Series) bool { return awakeColumns(s.Samples) != "" }) {
+		awakeHeading = "\tawake: p50\tmax\tp99 beyond it"
+	}
+	if len(r.Series) > 0 {
+		fmt.Fprintf(table, "\nwait in ms (~: under %d samples)\tn\tp50\tp90\tp99\tmax\tmisses%s\n", samplesForP99, awakeHeading)
+	}
+	for _, series := range r.Series {
+		series.printRows(table)
+	}
+	_ = table.Flush()
 }
 
 // summary gives the median and the range.

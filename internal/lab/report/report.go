@@ -30,6 +30,7 @@ const (
 	Cold      Miss = "cold"      // an unplanned cold start
 	Unreached Miss = "unreached" // its entry died
 	NotAWake  Miss = "no-wake"   // the stack was not asleep
+	Warm      Miss = "warm"      // it slept, but still had a process, an open file or a cached page
 )
 
 // Connect is the phase in which the client connects to a node, which no node can see.

@@ -43,9 +43,9 @@ func StartMachines(dir string, count int, diskGiB int64, command func(address, d
 	return Machines{c}, nil
 }
 
-// Strike holds a fault on some machines until hold returns, and a Wipe for good. The others hear nothing of it.
+// Strike holds a fault on some machines until hold returns, and a Wipe for good. The others hear nothing of it. Kinds may overlap.
 func (m Machines) Strike(kind history.Kind, addresses []string, hold func() error) error {
-	s := &strike{Cluster: m.cluster}
+	s := &strike{Cluster: m.cluster, depth: slices.Index([]history.Kind{history.PowerLoss, history.Isolate, history.Pause, history.Wipe}, kind)}
 	struck := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !slices.Contains(addresses, n.Name) })
 	switch kind {
 	case history.PowerLoss:
