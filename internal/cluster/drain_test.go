@@ -116,7 +116,8 @@ func TestACopyWaitsForItsTurnAtBothEnds(t *testing.T) {
 	var sent, received, supplied atomic.Bool
 	for _, n := range nodes {
 		turn := map[bool]*atomic.Bool{false: &sent, true: &received}[n == nodes[3]]
-		n.cfg.Hooks.AwaitCopy = func(context.Context) { turn.Store(true) }
+		n.cfg.Hooks.DataBytes = func(app.ID) int64 { return 1234 }
+		n.cfg.Hooks.AwaitCopy = func(_ context.Context, bytes int64) { turn.Store(bytes == 1234) }
 		n.cfg.Hooks.Supply = func(context.Context, app.ID, peer.ID) error {
 			supplied.Store(true)
 			assert.True(t, sent.Load(), "the sender's turn")

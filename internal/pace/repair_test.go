@@ -18,11 +18,13 @@ func TestCopiesTakeTurnsBesideAnotherNodesWakesAndNeverStarve(t *testing.T) {
 	const lasts, senders, copyTime = 20 * time.Second, 4, 10 * time.Millisecond
 	for name, c := range map[string]struct {
 		wakeEvery, wakeTakes time.Duration
-		least, most          int64 // copies a second, on two cores
+		bytes                int64
+		least, most          int64 // copies, on two cores
 	}{
-		"one wake":      {time.Hour, 0, 290, 400},
-		"a storm":       {time.Second, 200 * time.Millisecond, 6, 9},
-		"endless wakes": {100 * time.Millisecond, 100 * time.Millisecond, 1, 2},
+		"one wake":      {time.Hour, 0, 0, 5800, 8000},
+		"a storm":       {time.Second, 200 * time.Millisecond, 0, 120, 190},
+		"large copies":  {time.Second, 200 * time.Millisecond, 4 << 20, 9, 12},
+		"endless wakes": {100 * time.Millisecond, 100 * time.Millisecond, 0, 30, 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -34,7 +36,7 @@ func TestCopiesTakeTurnsBesideAnotherNodesWakesAndNeverStarve(t *testing.T) {
 				var all sync.WaitGroup
 				for range senders {
 					all.Go(func() {
-						for receiver.AwaitCopy(ctx); wait.For(ctx, copyTime); receiver.AwaitCopy(ctx) {
+						for receiver.AwaitCopy(ctx, c.bytes); wait.For(ctx, copyTime); receiver.AwaitCopy(ctx, c.bytes) {
 							copies.Add(1)
 						}
 					})
@@ -46,9 +48,8 @@ func TestCopiesTakeTurnsBesideAnotherNodesWakesAndNeverStarve(t *testing.T) {
 					wait.For(ctx, c.wakeEvery-c.wakeTakes)
 				}
 				all.Wait()
-				rate := copies.Load() / int64(lasts/time.Second)
-				require.GreaterOrEqual(t, rate, c.least)
-				require.LessOrEqual(t, rate, c.most)
+				require.GreaterOrEqual(t, copies.Load(), c.least)
+				require.LessOrEqual(t, copies.Load(), c.most)
 			})
 		})
 	}

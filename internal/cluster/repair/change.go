@@ -95,15 +95,19 @@ func (r *Repairer) makeWay(ctx context.Context, id group.ID, to peer.ID) {
 	if r.AwaitCopy == nil || to == 0 || to == r.self {
 		return
 	}
-	r.AwaitCopy(ctx)
+	var bytes int64
+	if stack, _ := directory.StackOf(id); r.DataBytes != nil {
+		bytes = r.DataBytes(stack)
+	}
+	r.AwaitCopy(ctx, bytes)
 	ctx, stop := r.whileAnswering(ctx, to)
 	defer stop()
-	_, _ = peer.Call[struct{}](ctx, r.Members.Peers, to, turnCall, struct{}{}) // an earlier release has no turns
+	_, _ = peer.Call[struct{}](ctx, r.Members.Peers, to, turnCall, bytes) // an earlier release has no turns
 }
 
-func (r *Repairer) serveTurn(ctx context.Context, _ peer.ID, _ struct{}) (struct{}, error) {
+func (r *Repairer) serveTurn(ctx context.Context, _ peer.ID, bytes int64) (struct{}, error) {
 	if r.AwaitCopy != nil {
-		r.AwaitCopy(ctx)
+		r.AwaitCopy(ctx, bytes)
 	}
 	return struct{}{}, nil
 }

@@ -77,7 +77,7 @@ type Hooks struct {
 	// MakeWay puts a copy off while wakes need the node.
 	MakeWay func(ctx context.Context, stack string)
 	// AwaitCopy returns when this node's machine has a turn for one more copy, in either direction.
-	AwaitCopy func(ctx context.Context)
+	AwaitCopy func(ctx context.Context, bytes int64)
 	// Supply has a node store what a replica needs besides its log and its machine. It is called
 	// before that node votes, and again before this one leaves. After an error no member is dropped.
 	Supply func(ctx context.Context, id app.ID, to peer.ID) error
