@@ -100,6 +100,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
+| Speed under load | [repair-turns](design/repair-turns.md) | While wakes keep coming, a new replica waits for a turn on the machine that sends it and on the one that takes it. |
 | Speed under load | [resting](design/resting.md) | A node's chores for idle stacks wake it together, and those with nothing to watch do not run. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
@@ -181,6 +182,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [fleet-share-on-machines](runs/fleet-share-on-machines.md) | With the true timers, 23 of 300 wakes missed 500 ms, against 20 of 90 before this round's work on the wake. The target is not met, and the tail is the hosts' steal. |
+| Tests and measurements | [fleet-strict](runs/fleet-strict.md) | The question for a second run of 3,000 nodes, and its rehearsal on 12 machines. |
 | Tests and measurements | [full-storm-of-b413d424](runs/full-storm-of-b413d424.md) | No wake of 84 took over 500 ms, against 11 at `53947997`. That is two pairs, and too few for a p99. |
 | Tests and measurements | [full-storm-of-c1282c40](runs/full-storm-of-c1282c40.md) | Late wakes fell from 20 to 7 of 126, and late next requests from 33 to none. The target is still missed, and the first full-size run of `fleet-share` failed. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
@@ -223,6 +225,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
+| [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
 | [usr-overlay-gets-no-image](bugs/open/usr-overlay-gets-no-image.md) | C8 | On Linux 6.18, a node whose `/usr` is an overlay saves no images, so every wake is a boot. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
