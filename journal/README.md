@@ -11,6 +11,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [accounts](design/accounts.md) | A stack of an account is called `NAME.RANDOM.ACCOUNT-RANDOM`, so no copy of it can be without its owner. |
 | Data and ownership | [archive-retires-by-record](design/archive-retires-by-record.md) | What is absent from the cluster may be lost, so it stays in the archive until a note says that it was removed. |
 | Data and ownership | [archive](design/archive.md) | A stack's home uploads what differs between two points, under names that fix their content. |
+| Data and ownership | [audit](design/audit.md) | A call's line is synced on two nodes before the call acts. Copies merge by union, so the audit works when the directory does not. |
 | Data and ownership | [backups](design/backups.md) | A backup is of one instant; a restore builds beside the old data. Stands: yes. |
 | Data and ownership | [catching-up](design/catching-up.md) | A replica that is behind fetches what has changed. Stands: yes. |
 | Data and ownership | [closed-books](design/closed-books.md) | The book is stored by the stack's ID between the last seal and the first deletion, so handing it on twice changes nothing. |
@@ -130,6 +131,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
+| The cluster and its front | [openapi](design/openapi.md) | The file is generated from the route table and the Go types, and streams become JSON on the node that was called. |
 | The cluster and its front | [order-of-deploys](design/order-of-deploys.md) | The deploy that began last stays, and a maintenance page sets no bar for the server that it stood in for. |
 | The cluster and its front | [peer](design/peer.md) | Nodes dial each other on demand, and a stream is its own connection. Stands: yes. |
 | The cluster and its front | [placement](design/placement.md) | A random node places a stack among its neighbours. Stands: but for the choice among them, and rebalancing. |
