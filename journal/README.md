@@ -34,6 +34,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
+| Data and ownership | [pooled-packages](design/pooled-packages.md) | After a deploy, the files of packages and their frames in the archive become hard links into a pool. Nothing can name an entry of it. Stands: yes. |
 | Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | A voter that is down becomes a learner when another stops in good order, or after five minutes if it is not replaced. Deposits of marks lost writes, and were removed. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
@@ -105,6 +106,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [resting](design/resting.md) | A node's chores for idle stacks wake it together, and those with nothing to watch do not run. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
+| Speed under load | [sleeping-through-noise](design/sleeping-through-noise.md) | A wake that served only probes, crawlers or monitors ends after a hundredth of the idle time, and teaches nothing about the next visitor. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
