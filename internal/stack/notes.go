@@ -11,6 +11,8 @@ type notes struct {
 	moving    bool        // see MoveTo
 	expected  bool        // it has had a head start in this sleep
 	prepared  uint64      // the epoch that was saved for a reboot
+
+	noiseSleep noiseSleep
 }
 
 func (m *Manager) notesOn(id app.ID) notes {
