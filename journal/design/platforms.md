@@ -69,5 +69,5 @@ Under QEMU's emulation, with Debian's cloud kernels:
 | 6.12.100 to 6.12.124, and back | Woke with their memory and the right time |
 | Haswell with MPX, which has a larger XSAVE area | Booted, and `status` gave both sizes |
 | `clearcpuid=rdtscp`, with which the kernel patches its vDSO otherwise | Woke over a bridge |
-
-A later series was not tried with this code. The study's trial of the same jumps woke from 6.12 on 6.18 and then on 7.3, without a JVM or Ruby.
+| 6.12.100, 6.12.124, 6.18.15 and 7.3.11 in turn, with one disk | Woke on each with their memory, rows, keys and the right time |
+| Then Haswell with MPX on 7.3.11 | Booted. `status` said "it was saved on a CPU whose XSAVE area has 832 bytes, and this one's has 1088" |

@@ -14,11 +14,11 @@ func FuzzMapping(f *testing.F) {
 	f.Add(uint64(0x7f00_0000_0000), uint32(3), "/data/a b (deleted)", uint32(8))
 	f.Add(uint64(0), uint32(0), "VmFlags: rd", uint32(0))
 	f.Fuzz(func(t *testing.T, start uint64, sizeBytes uint32, name string, touchedKB uint32) {
-		_, _ = parseMapping(name)
+		_, _ = parseMapping(name, nil)
 		new(mapping).parseDetail([]byte(name))
 
 		end := start + uint64(sizeBytes)
-		m, err := parseMapping(fmt.Sprintf("%08x-%08x rw-s 00000000 00:01 7    %s", start, end, name))
+		m, err := parseMapping(fmt.Sprintf("%08x-%08x rw-s 00000000 00:01 7    %s", start, end, name), nil)
 		require.NoError(t, err)
 		m.parseDetail(fmt.Appendf(nil, "Referenced:     %8d kB", touchedKB))
 		require.Equal(t, [4]uint64{start, end, 7, uint64(touchedKB) << 10}, [4]uint64{m.Start, m.End, m.inode, m.touchedBytes})

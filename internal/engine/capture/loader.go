@@ -1,8 +1,11 @@
 package capture
 
 import (
+	"cmp"
 	"debug/elf"
 	"slices"
+	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -47,20 +50,34 @@ func (p *liveProcess) firstLibrary() (record uint64) {
 	return 0
 }
 
-// numbersNow returns those of the file whose code the process maps, which must not be on a volume. They are zero if it is gone.
-func numbersNow(pid int, l fdstate.Library) [2]uint64 {
-	var st unix.Stat_t
-	_ = unix.Stat(proc.MappedFile(pid, l.CodeStart, l.CodeEnd), &st)
-	return [2]uint64{st.Dev, st.Ino}
+// numbersIn returns a function that gives those of the file whose code the process maps, which must not be on a volume. They are zero if it is gone.
+func numbersIn(pid int) func(fdstate.Library) [2]uint64 {
+	misnamed := sync.OnceValue(func() map[uint64][2]uint64 {
+		byStart, sight := map[uint64][2]uint64{}, proc.SightOf(pid)
+		text, _ := proc.Read(pid, "maps")
+		for line := range strings.SplitSeq(text, "\n") {
+			if m, err := parseMapping(line, sight); err == nil && m.wasMisnamed {
+				byStart[m.Start] = [2]uint64{m.device, m.inode}
+			}
+		}
+		return byStart
+	})
+	return func(l fdstate.Library) [2]uint64 {
+		var st unix.Stat_t
+		if unix.Stat(proc.MappedFile(pid, l.CodeStart, l.CodeEnd), &st) == nil && proc.MayBeMisnamed(st.Dev) {
+			return cmp.Or(misnamed()[l.CodeStart], [2]uint64{st.Dev, st.Ino})
+		}
+		return [2]uint64{st.Dev, st.Ino}
+	}
 }
 
 // findLibraries returns the code that a process maps outside volumes. NoteAt is 0 for what no loader knows by its numbers.
 func (p *liveProcess) findLibraries(volumes map[uint64]bool, earlier []fdstate.Library) (libraries []fdstate.Library) {
-	byNumbers := map[[2]uint64]int{}
+	byNumbers, numbersNow := map[[2]uint64]int{}, numbersIn(p.pid)
 	for i := range p.mappings {
 		if m := &p.mappings[i]; m.inode != 0 && !volumes[m.device] && m.protection()&unix.PROT_EXEC != 0 && isTenantRange(m.Start, m.End) {
 			l := fdstate.Library{CodeStart: m.Start, CodeEnd: m.End}
-			if l.Numbers = numbersNow(p.pid, l); l.Numbers != [2]uint64{} {
+			if l.Numbers = numbersNow(l); l.Numbers != [2]uint64{} {
 				byNumbers[l.Numbers], libraries = len(libraries), append(libraries, l)
 			}
 		}
@@ -100,11 +117,12 @@ type renumbering map[[2]uint64][2]uint64
 
 // renew corrects the notes of a process that has yet to run.
 func (r renumbering) renew(pid int, libraries []fdstate.Library) {
+	numbersNow := numbersIn(pid)
 	for _, l := range libraries {
 		if l.NoteAt == 0 {
 			continue
 		} else if r[l.Numbers] == [2]uint64{} {
-			r[l.Numbers] = numbersNow(pid, l)
+			r[l.Numbers] = numbersNow(l)
 		}
 		var noted [2]uint64
 		if now := r[l.Numbers]; now != l.Numbers && copyMemory(unix.ProcessVMReadv, pid, l.NoteAt, bytesOf(&noted)) == nil && noted == l.Numbers {

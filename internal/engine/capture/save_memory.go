@@ -137,8 +137,7 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 	index, known := l.byInode[key]
 	if !known {
 		var err error
-		link := proc.MappedFile(pid, m.Start, m.End)
-		if index, err = l.addFile(m.name, link, l.volumes[m.device], m.mayWrite); err != nil {
+		if index, err = l.addFile(m, proc.MappedFile(pid, m.Start, m.End)); err != nil {
 			return 0, err
 		}
 		l.byInode[key] = index
@@ -153,10 +152,13 @@ func (l *layout) classify(pid int, m *mapping, ofProgram bool) (pager.Kind, erro
 	return pager.File, nil
 }
 
-// addFile records the file behind a link in /proc, to which smaps gives that name.
-func (l *layout) addFile(name, link string, onVolume, writable bool) (index int, err error) {
-	file := mappedFile{Path: name, Writable: writable, OnVolume: onVolume}
-	if strings.Contains(name, `\012`) { // a line break, or just that
+// addFile records a mapping's file, which is behind that link in /proc.
+func (l *layout) addFile(m *mapping, link string) (index int, err error) {
+	onVolume, writable := l.volumes[m.device], m.mayWrite
+	file := mappedFile{Path: m.name, Writable: writable, OnVolume: onVolume}
+	if m.wasMisnamed { // and so is the link
+		file.Path = strings.ReplaceAll(m.name, `\012`, "\n")
+	} else if strings.Contains(m.name, `\012`) { // a line break, or just that
 		if file.Path, err = os.Readlink(link); err != nil {
 			return 0, fmt.Errorf("name a mapped file: %w", err)
 		}
@@ -195,6 +197,9 @@ func (l *layout) executable(pid int) (index int, err error) {
 		return 0, fmt.Errorf("name a program: %w", err)
 	}
 	index, found := l.byName[path]
+	if !found { // the link's overlay is not told of a removal beneath it, but the mapping's may be
+		index, found = l.byName[path+proc.DeletedSuffix]
+	}
 	if !found {
 		return 0, unsupported("the program %s, which is deleted or no longer mapped", path)
 	}

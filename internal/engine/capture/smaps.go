@@ -24,6 +24,7 @@ type mapping struct {
 	changed       bool // it has private pages of its own
 	lazilyFreed   bool // some of those were given back with MADV_FREE
 	mayWrite      bool // writes can reach its file
+	wasMisnamed   bool // see proc.Sight
 	oddFlag       string
 	gaps          []pager.Gap // see joinScattered
 
@@ -61,10 +62,11 @@ func eachMapping(pid int, use func(*mapping) error) error {
 		lines.Buffer(make([]byte, 16<<10), bufio.MaxScanTokenSize)
 		lines.Split(scanWholeLines)
 		var m mapping
+		sight := proc.SightOf(pid)
 		for lines.Scan() {
 			var err error
 			if line := lines.Bytes(); len(line) == 0 || line[0] < 'A' || 'Z' < line[0] {
-				if m, err = parseMapping(string(line)); err != nil {
+				if m, err = parseMapping(string(line), sight); err != nil {
 					err = fmt.Errorf("parse %q: %w", line, err)
 				}
 			} else if m.parseDetail(line); bytes.HasPrefix(line, []byte("VmFlags:")) { // an entry's last line
@@ -87,7 +89,7 @@ func scanWholeLines(data []byte, _ bool) (advance int, line []byte, err error) {
 }
 
 // parseMapping reads "start-end perms offset major:minor inode name".
-func parseMapping(rest string) (m mapping, err error) {
+func parseMapping(rest string, sight *proc.Sight) (m mapping, err error) {
 	next := func(separator string) (word string) {
 		word, rest, _ = strings.Cut(rest, separator)
 		return word
@@ -113,9 +115,10 @@ func parseMapping(rest string) (m mapping, err error) {
 		}
 	}
 	m.Offset = number(" ", 16)
-	m.device = unix.Mkdev(uint32(number(":", 16)), uint32(number(" ", 16)))
-	m.inode = number(" ", 10)
-	m.name = strings.TrimLeft(rest, " ")
+	shown := proc.Mapped{Device: unix.Mkdev(uint32(number(":", 16)), uint32(number(" ", 16))), Inode: number(" ", 10)}
+	shown.Name = strings.TrimLeft(rest, " ")
+	seen := sight.Of(shown)
+	m.device, m.inode, m.name, m.wasMisnamed = seen.Device, seen.Inode, seen.Name, seen != shown
 	return m, err
 }
 

@@ -30,7 +30,7 @@ func (c *Cell) MemoryKills() int {
 func (c *Cell) Crashed() bool {
 	if root, err := c.OpenDir("/proc"); err == nil {
 		defer root.Close()
-		_, stat, err := proc.ParseStat(Member{root, strconv.Itoa(c.Init.MainPID())}.read("stat"))
+		_, stat, err := proc.ParseStat(Member{root: root, pid: strconv.Itoa(c.Init.MainPID())}.read("stat"))
 		if err == nil && !wait.Closed(c.Init.Ended()) {
 			return stat[proc.StatFlags]&exiting != 0 && stat[proc.StatExitCode] != 0
 		}

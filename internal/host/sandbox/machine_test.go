@@ -127,7 +127,7 @@ func TestAProcessWhoseMapsCannotBeReadMayMapAnything(t *testing.T) {
 	require.NoError(t, err)
 	defer root.Close()
 	for pid, want := range map[string]bool{"1": false, "2": true, "ended": false} {
-		require.Equal(t, want, Member{root, pid}.MapsAny(func(name string) bool { return name == "/lib/b.so" }), pid)
+		require.Equal(t, want, Member{root: root, pid: pid}.MapsAny(func(name string) bool { return name == "/lib/b.so" }), pid)
 	}
 }
 

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +24,9 @@ const clockTick = 10 * time.Millisecond
 
 // Member is a process of a cell. Its methods return zero once it has ended.
 type Member struct {
-	root *os.Root
-	pid  string
+	root  *os.Root
+	pid   string
+	sight *proc.Sight
 }
 
 // Members yields the cell's processes, the stub among them. Each is valid during its turn.
@@ -38,8 +38,9 @@ func (c *Cell) Members() iter.Seq[Member] {
 		}
 		defer root.Close()
 		entries, _ := fs.ReadDir(root.FS(), ".")
+		sight := proc.SightOf(c.Init.PID())
 		for _, entry := range entries {
-			if _, err := strconv.Atoi(entry.Name()); err == nil && !yield(Member{root, entry.Name()}) {
+			if _, err := strconv.Atoi(entry.Name()); err == nil && !yield(Member{root, entry.Name(), sight}) {
 				return
 			}
 		}
@@ -89,7 +90,7 @@ func (c *Cell) MainIsWaiting() bool {
 		return false
 	}
 	defer root.Close()
-	return strings.Contains(Member{root, strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
+	return strings.Contains(Member{root: root, pid: strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
 }
 
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches. One whose list cannot be read may.
@@ -104,7 +105,7 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 	defer file.Close()
 	lines := bufio.NewScanner(file)
 	for lines.Scan() {
-		if at := bytes.IndexByte(lines.Bytes(), '/'); at >= 0 && matches(string(lines.Bytes()[at:])) {
+		if name := m.sight.NameIn(lines.Text()); name != "" && matches(name) {
 			return true
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/store/mask"
 )
 
@@ -20,15 +21,16 @@ type overlay struct {
 	overlayID
 	root      int // from which dir is found
 	mount     int
-	forget    func()
+	forget    []func()
 	isShelved atomic.Bool
 }
 
 // overlayID is what all mounts of an overlay have in common.
 type overlayID struct {
-	dir     string // beneath it
-	beneath fileID // of dir
-	device  uint64
+	dir      string // beneath it
+	beneath  fileID // of dir
+	device   uint64
+	isNested bool // what is beneath is an overlay too
 }
 
 type fileID struct{ device, inode uint64 }
@@ -36,18 +38,23 @@ type fileID struct{ device, inode uint64 }
 func idOf(stat *unix.Stat_t) fileID { return fileID{stat.Dev, stat.Ino} }
 
 func (id overlayID) open(mount int) *overlay {
-	return &overlay{overlayID: id, root: unix.AT_FDCWD, mount: mount, forget: kept.NoteOverlay(id.device, id.beneath.device)}
+	o := &overlay{overlayID: id, root: unix.AT_FDCWD, mount: mount, forget: []func(){kept.NoteOverlay(id.device, id.beneath.device)}}
+	if id.isNested {
+		o.forget = append(o.forget, proc.NoteNested(id.device, id.beneath.device))
+	}
+	return o
 }
 
 // newOverlay returns one that is attached nowhere yet. Linux wants two layers, so it also takes an empty folder.
 func newOverlay(dir, empty string, attributes int) (*overlay, error) {
 	var own, beneath unix.Stat_t
+	var kind unix.Statfs_t
 	mount, err := mountLayers(append(layersOf(dir), empty), attributes)
-	if err = cmp.Or(err, unix.Fstat(mount, &own), unix.Stat(dir, &beneath)); err != nil {
+	if err = cmp.Or(err, unix.Fstat(mount, &own), unix.Stat(dir, &beneath), unix.Statfs(dir, &kind)); err != nil {
 		_ = unix.Close(mount)
 		return nil, &fs.PathError{Op: "lay an overlay over", Path: dir, Err: err}
 	}
-	return overlayID{dir, idOf(&beneath), own.Dev}.open(mount), nil
+	return overlayID{dir, idOf(&beneath), own.Dev, kind.Type == unix.OVERLAYFS_SUPER_MAGIC}.open(mount), nil
 }
 
 // layersOf returns dir, after its masks if it has any.
@@ -116,6 +123,8 @@ func (o *overlay) close() {
 	if o.isShelved.Load() { // its next user is to see the files as they are by then
 		refreshOverlay(o.mount)
 	}
-	o.forget()
+	for _, forget := range o.forget {
+		forget()
+	}
 	_ = unix.Close(o.mount)
 }
