@@ -1,7 +1,10 @@
 package sandbox
 
 import (
+	"errors"
+	"io"
 	"log/slog"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +44,38 @@ func TestAReleaseKeepsItsNumberAfterTheCellThatMountedItHasEnded(t *testing.T) {
 		later.Close()
 		require.Equal(t, want, device)
 	}
+}
+
+func TestAKeptOverlayShowsAnUpdateThoughTheOldFileWasHeldPastItsBox(t *testing.T) {
+	t.Parallel()
+	shared, err := os.MkdirTemp("/var/tmp", "tidewell-test")
+	require.NoError(t, err)
+	defer os.RemoveAll(shared)
+	writeFiles(t, shared, "old", "program")
+	factory, err := New(Options{EmptyDir: t.TempDir(), SharedDirs: []string{shared}, NoCgroups: true, Logger: slog.Default()})
+	require.NoError(t, err)
+	defer factory.Close()
+	open := func() (*Box, *Cell, *os.File) {
+		box, err := factory.TakeFor("stack")
+		require.NoError(t, err)
+		cell, err := box.Claim(Tenant{User: "app", UID: 7, AppFolder: t.TempDir()})
+		require.NoError(t, err)
+		file, err := os.Open(proc.Path(cell.Init.PID(), "root") + shared + "/program")
+		require.NoError(t, err)
+		return box, cell, file
+	}
+	box, cell, held := open()
+	writeFiles(t, shared, "new", "program")
+	require.NoError(t, errors.Join(box.coverIn(cell, []string{shared + "/program"}, true), box.KeepOverlays(cell)))
+	cell.Close()
+	box.Close()
+	require.NoError(t, held.Close())
+
+	box, cell, woken := open()
+	defer box.Close()
+	defer cell.Close()
+	defer woken.Close()
+	content, err := io.ReadAll(woken)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(content))
 }

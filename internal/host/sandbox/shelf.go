@@ -20,6 +20,9 @@ type shelf struct {
 	numbersDir string
 	places     atomic.Int64 // how many mount points it has had
 
+	// outdated has the places of those that have shown a file past its update. A dying process may hold that beyond their last refresh.
+	outdated sync.Map
+
 	mu      sync.Mutex
 	byStack map[string][]shelved
 }
@@ -76,6 +79,9 @@ func (s *shelf) borrow(held shelved) (*overlay, error) {
 	if err := unix.Fstat(mount, &top); err != nil || top.Dev != held.device {
 		return nil, errors.Join(err, unix.Close(mount))
 	}
+	if _, isOutdated := s.outdated.LoadAndDelete(held.at); isOutdated {
+		refreshOverlay(mount)
+	}
 	o := held.open(mount)
 	o.isShelved.Store(true)
 	return o, nil
@@ -112,6 +118,7 @@ func (s *shelf) replace(stack string, next []shelved) error {
 			return err
 		}
 		for _, held := range dropped {
+			s.outdated.Delete(held.at)
 			failed = errors.Join(failed, unix.Unmount(held.at, unix.MNT_DETACH), unix.Rmdir(held.at))
 		}
 		return failed
@@ -165,6 +172,11 @@ func (b *Box) KeepOverlays(c *Cell) (failed error) {
 			}
 			return err
 		}))
+	}
+	if len(b.files.views) > 1 {
+		for _, held := range next {
+			s.outdated.Store(held.at, nil)
+		}
 	}
 	return errors.Join(failed, s.replace(b.stack, next))
 }
