@@ -75,6 +75,9 @@ func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 	if err == nil {
 		context.AfterFunc(ctx, release)
 	}
+	if s.manager.keepsImages.Load() { // the save stops the cache under the frozen app
+		s.resident.tell(life.Irrevocable{Epoch: s.number})
+	}
 	return err
 }
 

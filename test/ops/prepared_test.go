@@ -21,15 +21,23 @@ func TestAPreparedRebootKeepsUnloggedRowsOnAnyKernel(t *testing.T) {
 	require.Equal(t, "100", c.SQL("hello", "SELECT count(*) FROM sessions"))
 }
 
-// Stopping Redis alone would cut the app's connection to it, if a request called the sleep off.
-func TestAnIdleSleepOnAPreparedNodeIsACleanStop(t *testing.T) {
+func TestAnIdleSleepOnAPreparedNodeKeepsBothImagesAndKeys(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Nodes: 1})
-	c.Tidewell("prepare-reboot", c.Nodes[0].Name)
+	c := startUpdatableWith(t, harness.Options{Nodes: 1})
+	n := c.Nodes[0]
+	c.Tidewell("prepare-reboot", n.Name)
 	c.Deploy("hello", harness.NodeApp(t, nil), "--idle", "2s")
-	var before, after counters
-	c.GetPatiently(c.Nodes[0], "hello", "/").JSON(t, &before)
-	c.Eventually("it has stopped", func() bool { return c.Status("hello").Parts[app.Web] == app.Stopped })
-	c.GetPatiently(c.Nodes[0], "hello", "/").JSON(t, &after)
-	require.Equal(t, counters{1, before.Cache + 1, before.Database + 1}, after)
+	visitAndIdle := func(want counters) {
+		var got counters
+		c.GetPatiently(n, "hello", "/").JSON(t, &got)
+		require.Equal(t, want, got)
+		c.Eventually("it sleeps", func() bool { return c.Status("hello").Parts[app.Web] == app.Asleep })
+	}
+	visitAndIdle(counters{1, 1, 1})
+	visitAndIdle(counters{2, 2, 2})
+	c.Sleep("hello") // which waits for the seal
+	n.Kill()
+	harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "98.1.0\n"})
+	c.Restart(n)
+	visitAndIdle(counters{1, 3, 3})
 }

@@ -52,6 +52,7 @@ type Epoch struct {
 
 	calledOut  atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
 	stopping   atomic.Bool // the save that is under way stops the parts
+	forReboot  atomic.Bool // the latest save is to keep the cache's keys
 	sparing    atomic.Bool // see sparesKeys
 	pointIsDue atomic.Bool // followWrites runs
 

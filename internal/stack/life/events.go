@@ -77,6 +77,11 @@ type (
 		Epoch Task
 		Idle  time.Duration
 	}
+	// Irrevocable comes before a TakeTurn finishes. The save that follows is one that no visit may cancel, so visits wait for it.
+	Irrevocable struct {
+		event
+		Epoch Task
+	}
 	// Lost ends an epoch from outside.
 	Lost struct {
 		event

@@ -78,6 +78,8 @@ func (l *Life) Step(now time.Time, event Event) []Effect {
 		l.checked(e)
 	case IdleSet:
 		l.setIdle(e)
+	case Irrevocable:
+		l.epoch.sleep.irrevocable = l.epoch.sleep.irrevocable || l.isCurrent(e.Epoch)
 	case Lost:
 		l.lose(e)
 	case StoodStill:

@@ -285,3 +285,14 @@ func TestAStallUndoesASave(t *testing.T) {
 	s.finish(errDisk, "Thaw")
 	s.finish(nil, "CutOff, Recover")
 }
+
+func TestAVisitWaitsForASaveThatIsIrrevocable(t *testing.T) {
+	s := serving(t, Request)
+	s.on(Left{Visit: 1}, "")
+	s.after(time.Minute, "TakeTurn")
+	s.on(Irrevocable{Epoch: 1}, "")
+	s.finish(nil, "Save hurried")
+	s.on(Arrived{Visit: 2}, "2 awaits sleep")
+	s.finish(errDisk, "Cancel, Thaw")
+	s.finish(nil, "2 enters")
+}

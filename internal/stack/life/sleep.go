@@ -23,10 +23,11 @@ var (
 
 // sleep is one attempt, from Queuing or Vacating on.
 type sleep struct {
-	unasked bool   // the stack is idle
-	uses    uint64 // the epoch's, when it began
-	failure error
-	thawed  bool // its Thaw has been issued
+	unasked     bool   // the stack is idle
+	uses        uint64 // the epoch's, when it began
+	irrevocable bool
+	failure     error
+	thawed      bool // its Thaw has been issued
 }
 
 func (l *Life) setIdle(e IdleSet) {
@@ -78,6 +79,9 @@ func (l *Life) gotTurn(err error) {
 		l.emit(Cancel{})
 		l.serveAgain(err)
 		return
+	}
+	if l.epoch.sleep.irrevocable {
+		l.epoch.eviction = &eviction{door: locked, since: l.now}
 	}
 	l.save()
 }
