@@ -85,10 +85,11 @@ func (p *place) Fill(v deploy.Version, release app.Release, bundleDir, note stri
 	a, proc := p.app, v.(version).proc
 	a.in.mu.Lock()
 	defer a.in.mu.Unlock()
+	relieves := a.process != nil
 	a.in.changeRelease(p.net, release, bundleDir)
 	p.stepDown()
 	a.displace(p.net, drainLimit)
-	a.status = PartStatus{Note: note, Asked: time.Now()}
+	a.status = PartStatus{Note: note, Asked: time.Now(), Relieved: relieves}
 	proc.startWorkers()
 	a.install(proc)
 }

@@ -111,6 +111,8 @@ type PartStatus struct {
 	Note string `json:"note,omitempty"`
 	// Failure says why the part could not start, or how the app ended unasked. It lasts until the part is up again.
 	Failure string `json:"-"`
+	// Relieved says that it came up while its predecessor served, so that no request has waited for it.
+	Relieved bool `json:"-"`
 	// Asked and Ready bound the wait for the part's latest start.
 	Asked time.Time `json:"asked,omitzero"`
 	Ready time.Time `json:"ready,omitzero"`

@@ -65,7 +65,7 @@ func (w Wake) headers(since time.Time) (origin, timing string) {
 	var metrics []string
 	for _, name := range app.Parts {
 		part := w.Parts[name]
-		if part.Origin == "" || part.Ready.Before(since) {
+		if part.Origin == "" || part.Relieved || part.Ready.Before(since) {
 			continue
 		}
 		if origin != string(host.FromBoot) {

@@ -86,7 +86,7 @@ PostgreSQL is the exception: it sees a copy of the modules of its own build, tak
 
 | `--renew-within` (24 h) | Who is renewed, one at a time |
 |---|---|
-| From 10% to 50% of it | Sleeping stacks, each at a moment of its own. A visitor who comes during those seconds waits for the boot. |
+| From 10% to 50% of it | Sleeping stacks, each at a moment of its own, [unless they were lately used](rolling.md#the-scenario). A visitor who comes during those seconds waits for the boot. |
 | From 75% to 85% | Apps that are still awake, beside their predecessors. |
 | From 75% to 85% of `--renew-servers-within` (30 days) | Servers that are still awake. Requests are held, and get a 503 if the boots take over 4.5 s. |
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -139,4 +140,23 @@ func commandLines(c *harness.Cluster, name string) (all string) {
 		all += string(line) + "\n"
 	}
 	return all
+}
+
+func TestASleeperThatWasLatelyUsedIsRenewedAsIfItWereAwake(t *testing.T) {
+	t.Parallel()
+	c := startUpdatable(t, "--renew-within", "20s")
+	c.Deploy("lively", waitingApp(t), "--idle", "1h")
+	requireVisit(t, c, "lively", "", counters{1, 1, 1})
+	c.Tidewell("redis", "lively", "SET", "hold", "wait")
+	c.Sleep("lively")
+	update(t, runtimeFiles(t), c.Nodes...)
+	visits := 1
+	for ; !strings.Contains(commandLines(c, "lively"), "boot.sh"); time.Sleep(2 * time.Second) {
+		var got counters
+		c.GetPatiently(c.Live(), "lively", "/").JSON(t, &got)
+		visits++
+		require.Equal(t, counters{visits, visits, visits}, got)
+		_ = c.Command("sleep", "lively").Run() // it fails once the renewal has begun
+	}
+	requireVisit(t, c, "lively", "", counters{visits + 1, visits + 1, visits + 1})
 }

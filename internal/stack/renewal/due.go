@@ -11,9 +11,9 @@ import (
 
 // Periods say how soon after an update a part is to be renewed.
 type Periods struct {
-	// Within is for apps, and for all that sleeps. Zero renews nothing.
+	// Within is for apps, and for all that sleeps for long. Zero renews nothing.
 	Within time.Duration
-	// ServersWithin is for a PostgreSQL or a Redis that stays awake. It counts as Within at least.
+	// ServersWithin is for a PostgreSQL or a Redis that stays in use. It counts as Within at least.
 	ServersWithin time.Duration
 }
 
@@ -29,6 +29,7 @@ type waiting struct {
 	// cacheMustChange keeps the cache from waiting as long as an outdated one would.
 	cacheMustChange bool
 	retry           time.Time // after a renewal that failed
+	used            time.Time // last
 }
 
 func (w waiting) outdated() []app.Part {
@@ -44,14 +45,20 @@ const (
 	stopParts       // all that are outdated
 )
 
+// longestLull is how long a sleeper must have gone unused before it is stopped. Whoever comes during that stop waits for its boots,
+// and of a stack that is used more often than this, that would be over one visitor in a hundred.
+const longestLull = 10 * time.Minute
+
 // next spreads the sleeping stacks over the first half of the time, after a tenth in which the update can end.
 // A part that is awake by then waits for its sleep, until three quarters of its period have passed.
+// A sleeper that was lately used counts as awake.
 func (p Periods) next(id app.ID, w waiting, awake bool, now time.Time) (due step) {
 	share := float64(crc32.ChecksumIEEE([]byte(id))) / math.MaxUint32
 	passed := func(from time.Time, period time.Duration, part float64) bool {
 		return !now.Before(from.Add(time.Duration(float64(period) * part)))
 	}
 	early, late := 0.1+0.4*share, 0.75+0.1*share
+	awake = awake || now.Sub(w.used).Abs() < min(longestLull, p.Within/2)
 	for name, a := range w.parts {
 		switch {
 		case now.Before(w.retry):

@@ -70,7 +70,7 @@ func (r *renewer) survey(ctx context.Context) {
 		state, _ := r.Stacks.Peek(id) // collect meets its error
 		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
-		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry}
+		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry, used: time.Unix(state.Usage.UsedUnix, 0)}
 		needs := r.Host.Needs(id, state.Sealed, release)
 		for _, name := range app.Parts {
 			outdated := needs[name].Outdated || name == app.Cache && w.cacheMustChange
