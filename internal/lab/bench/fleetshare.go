@@ -37,11 +37,13 @@ type FleetShare struct {
 	Port        int           `group:"Fleet share" default:"4000" help:"The first of five ports that each of them uses."`
 }
 
-func (c *Config) isFleetShare() bool { return slices.Contains(c.Scenarios, report.FleetShare) }
+func (c *Config) isFleetShare() bool {
+	return slices.Contains(c.Scenarios, report.FleetShare) || c.isRolling()
+}
 
 func (c *Config) validateFleetShare() error {
 	switch several := len(c.Machines) > 0 || c.Host != ""; {
-	case !c.isFleetShare() && several:
+	case several && (!c.isFleetShare() || c.isRolling()):
 		return errors.New("--machines and --host are for fleet-share")
 	case !c.isFleetShare():
 		return nil
@@ -49,6 +51,8 @@ func (c *Config) validateFleetShare() error {
 		return errors.New("fleet-share makes a new cluster, whose stacks sleep by themselves: leave out --api, --keep and --no-own-timer")
 	case c.Rounds < 1 || c.Awake < 0 || c.Registered < 0 || c.RenewWithin < time.Second:
 		return errors.New("use 1 or more for --rounds, 0 or more for --awake and --registered, and 1s or more for --renew-within")
+	case c.isRolling() && (c.Nodes < seedCount || c.Reboot < 0 || c.CutOff):
+		return errors.New("rolling needs three --nodes or more, 0s or more for --reboot, and no --cut-off")
 	case !several && c.CutOff && c.Nodes < seedCount:
 		return errors.New("--cut-off needs three --nodes or more")
 	case !several:
@@ -113,7 +117,7 @@ func (r *run) fleetShare(ctx context.Context) (err error) {
 	if err := f.populate(ctx); err != nil {
 		return err
 	}
-	stop := f.startTraffic(ctx)
+	stop := f.startTraffic(ctx, f.visitAwake)
 	for round, timeIsUp := 0, r.timeIsUp(); round < r.Rounds && err == nil && !timeIsUp(); round++ {
 		err = f.playRound(ctx, round)
 	}

@@ -84,7 +84,9 @@ func (c *Config) prepareShare() (err error) {
 		setting.addrs[n.HTTP] = secure[i]
 		n.Argv = append(n.Argv, "--https", secure[i], "--tls-cert", certFile, "--tls-key", keyFile,
 			"--machine", n.Name, "--zone", fmt.Sprint("zone", i%zoneCount), "--renew-within", c.RenewWithin.String())
-		withOwnUsr(n)
+		if withOwnUsr(n); c.isRolling() {
+			withOwnKernel(n)
+		}
 	}
 	return nil
 }

@@ -99,7 +99,7 @@ func (f *shareRun) renew(ctx context.Context) error {
 }
 
 // awaitRenewal returns once a stack is no longer outdated. If it was so only between two looks, its new epoch tells.
-// The servers of one that stays awake wait for a sleep that never comes.
+// The servers of one that stays in use wait for a sleep that never comes.
 func (f *shareRun) awaitRenewal(ctx context.Context, s *stack, formerEpoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, f.RenewWithin+renewTimeout)
 	defer cancel()
@@ -107,7 +107,7 @@ func (f *shareRun) awaitRenewal(ctx context.Context, s *stack, formerEpoch uint6
 		if status, err := f.api.Status(ctx, s.name); err == nil && !status.HomeSilent {
 			if (wasOutdated || status.Epoch > formerEpoch) && !status.Outdated {
 				return nil
-			} else if parts := status.OutdatedParts; wasOutdated && slices.Contains(f.awake, s) && len(parts) > 0 && !slices.Contains(parts, app.Web) {
+			} else if parts := status.OutdatedParts; wasOutdated && (f.isRolling() || slices.Contains(f.awake, s)) && len(parts) > 0 && !slices.Contains(parts, app.Web) {
 				return nil
 			}
 			wasOutdated = status.Outdated

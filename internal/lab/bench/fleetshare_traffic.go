@@ -30,7 +30,7 @@ type upset struct {
 }
 
 // startTraffic returns a function that ends it, and waits for the last answers.
-func (f *shareRun) startTraffic(ctx context.Context) (stop func()) {
+func (f *shareRun) startTraffic(ctx context.Context, send func(context.Context, *stack, visit, time.Time)) (stop func()) {
 	var sending sync.WaitGroup
 	going, cancel := context.WithCancel(ctx)
 	f.traffic.timed.Store(&report.Span{})
@@ -42,7 +42,7 @@ func (f *shareRun) startTraffic(ctx context.Context) (stop func()) {
 					return
 				}
 				v := someVisits(s, 1)[0]
-				sending.Go(func() { f.visitAwake(ctx, s, v, due) })
+				sending.Go(func() { send(ctx, s, v, due) })
 			}
 		})
 	}

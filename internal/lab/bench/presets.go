@@ -8,6 +8,10 @@ var presets = map[string]struct{ full, quick string }{
 		"stacks=5 idle=5m own-timer=true window=60s",
 		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 rounds=2 idle=3s window=9s follow=2s renew-within=20s",
 	},
+	"rolling": {
+		"stacks=5 idle=20s own-timer=true window=20s follow=5s renew-within=1m reboot=20s",
+		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 idle=3s window=6s follow=2s renew-within=20s reboot=2s",
+	},
 	"mixed-storm": {
 		"train=0 wakes=368 floor=1",
 		"stacks=3 heap-mb=512 db-mb=32 cache-mb=16 idle=0s window=4s follow=1s wakes=184",

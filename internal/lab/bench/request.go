@@ -37,11 +37,12 @@ var (
 
 // request says how to send and judge a visit.
 type request struct {
-	due     time.Time
-	wakes   bool   // the stack is asleep
-	isNew   bool   // the client has no connection, although the stack is awake
-	mayBoot bool   // a cold start is planned: follow Retry-After with the clock running
-	avoid   string // a node not to enter through
+	due          time.Time
+	wakes        bool   // the stack is asleep
+	isNew        bool   // the client has no connection, although the stack is awake
+	mayBoot      bool   // a cold start is planned: follow Retry-After with the clock running
+	mayBeRenewed bool   // the answer may come from a new boot, if no visitor has waited for that
+	avoid        string // a node not to enter through
 	// entryMayDie excuses the stack from a broken connection, and mayBeAwake a wake from waking it.
 	entryMayDie, mayBeAwake bool
 	// send, if set, chooses the way.

@@ -84,6 +84,8 @@ func (r *Report) Print(w io.Writer) {
 		if series.Name == r.Headline && series.Name == FleetShare {
 			series.PrintPaths(w)
 			r.printPromise(w, series.Samples)
+		} else if series.Name == r.Headline && series.Name == Rolling {
+			r.printRolling(w)
 		} else if series.Name == r.Headline {
 			series.PrintPaths(w)
 			s := summarize(series.Samples)
