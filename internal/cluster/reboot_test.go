@@ -47,6 +47,25 @@ func TestAnOrderlyStopDemotesAVoterThatIsDown(t *testing.T) {
 	}
 }
 
+func TestAnOrderlyStopSparesAVoterThatHasOnlyJustGoneDown(t *testing.T) {
+	nodes := newNodes(t, 3)
+	pinReplicas(nodes)
+	nodes[0].cfg.ProbeGap = 6 * time.Second // so it spares a voter for 24 s, and hears of it from the third
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	nodes[0].write(a.ID, "before")
+	away, n := nodes[2].id(), nodes[0]
+	nodes[2].stop()
+	eventually(t, func(c *assert.CollectT) { require.True(c, n.Members.Lost(away, 0)) })
+	n.Repair.DemoteBeforeStop(t.Context())
+	members, err := n.Groups.Members(directory.GroupID(a.ID))
+	require.NoError(t, err)
+	require.Contains(t, members.Voters, away)
+	n.stop()
+	start(nodes[2])
+	nodes[1].write(a.ID, "with the one that was away")
+}
+
 func TestADemotedVoterIsNotWaitedForAndVotesAgainOnItsReturn(t *testing.T) {
 	nodes := newNodes(t, 3)
 	for _, n := range nodes {

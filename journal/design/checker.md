@@ -324,6 +324,8 @@ answers on outbound connections. All of these form one history, so a stale answe
 | `overload` | An app gets up to eight times what it can answer |
 | `restart-next`, `reboot` | SIGTERM for each node in turn, which ends its `--upgrade-from`; the same for one, after `prepare-reboot` |
 | `reboot-beside-dead`, `kill-in-reboot` | With five nodes, one is killed and another reboots in good order once it lists that one as down; a node is killed in its stop, and again in its start |
+| `reboot-after-death` | The same within `--hold` of the death, which is mostly too soon for a demotion. Stacks may then wait until the dead one is back |
+| `roll`, `new-key` | `tidewell roll --reboot` over all nodes; the two rolls that change the cluster key. In each roll one node is killed in its stop. The roll itself is killed after some turn, and run again while a node is dead, paused or cut off: the run fails if it restarts another meanwhile |
 | `demote` | With `--node-flag=--demote-after=1s`, a node stays away until it has lost its votes, and another's machine then crashes. That one is also killed around the demotion and the promotion |
 
 A disk is ext4 on a loop device, backed by a sparse file that grows to 1 or 2 GB in `--dir`: on a tmpfs, other work does not disturb it. Every other node's sleeping stacks are kept out of the page cache.

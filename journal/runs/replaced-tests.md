@@ -44,7 +44,7 @@ A model that wrote none of them read these at `a6c79b70`.
 | Simulation: planned steps | Wider, with the same checks and seeds. A third of the renewals still stop every part, and half of the runs draft |
 | Simulation: `fork_test.go`, network, nodes, old disks | As strict. Code moved, and a snapshot can be put back twice |
 | `TestRebootsAndDemotions`, `TestOutliving` | Both are new, and their default seeds were then halved for CI's time. That hid no failure: 24 seeds of each pass |
-| The tests of deposits | They were new too, and went with the deposits. Demotion at a stop has its own, and `TestTheDiskOfAStopProvesNothing` keeps the old disk. **The checker's `reboot-beside-dead` is easier:** it reboots only once the death is listed, which is all that a demotion can heal |
+| The tests of deposits | They were new too, and went with the deposits. Demotion at a stop has its own, and `TestTheDiskOfAStopProvesNothing` keeps the old disk. **The checker's `reboot-beside-dead` is easier:** it reboots only once the death is listed, which is all that a demotion can heal. `reboot-after-death` has the earlier timing |
 | `life`'s property test | Stricter: more orders and events, and one more assertion |
 | The chaos checker and its faults | Stricter: three checks and five faults more. The wait for repair has the same two minutes |
 | `bench`: `sweep` | The same |

@@ -15,3 +15,17 @@ func TestACrashBesideADemotedNodeHeals(t *testing.T) {
 	t.Parallel()
 	requirePromises(t, "--keep-marks=false --disk-gib 0 --nodes 3 --chores-every 0 --node-flag=--demote-after=1s", "demote,demote,demote,demote")
 }
+
+func TestARebootJustAfterADeathLosesNothing(t *testing.T) {
+	t.Parallel()
+	requirePromises(t, "--keep-marks=false --disk-gib 0 --nodes 5 --chores-every 0", "reboot-after-death,reboot-after-death,reboot-after-death,reboot-after-death")
+}
+
+func TestRollsAndAChangeOfKeyOutlastTheirFaults(t *testing.T) {
+	for _, kind := range []string{"roll", "new-key"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			requirePromises(t, "--keep-marks=false --disk-gib 0 --nodes 4 --chores-every 0", kind)
+		})
+	}
+}

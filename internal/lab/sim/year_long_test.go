@@ -27,7 +27,7 @@ func TestAYearOfDoubleFaults(t *testing.T) {
 		for _, demoteAfter := range []time.Duration{0, 5 * time.Second, time.Minute, repairAfter} {
 			t.Run(fmt.Sprintf("atStop=%v,demotion=%v", atStop, demoteAfter), func(t *testing.T) {
 				t.Parallel()
-				p := policy{atStop, demoteAfter}
+				p := policy{atStop, shipped.spared, demoteAfter}
 				cost := yearsOutage(t, p)
 				mu.Lock()
 				defer mu.Unlock()

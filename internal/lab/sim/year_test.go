@@ -17,10 +17,11 @@ import (
 // policy is how a group copes with a reboot while a voter is away.
 type policy struct {
 	atStop      bool          // an orderly stop demotes a voter that is listed down
+	spared      time.Duration // unless it has been listed for less than this
 	demoteAfter time.Duration // zero for never
 }
 
-var shipped = policy{atStop: true, demoteAfter: 5 * time.Minute}
+var shipped = policy{atStop: true, spared: 12 * time.Second, demoteAfter: 5 * time.Minute}
 
 // absence is one way for a node to be away.
 type absence struct {
@@ -97,7 +98,7 @@ func (e *episode) leave(a absence, nodes ...peer.ID) (comeBack func()) {
 }
 
 func (e *episode) stopInOrder(id peer.ID) {
-	if e.atStop && id != 3 && e.away[3].name != "" && time.Since(e.changed[3]) > listedAfter {
+	if e.atStop && id != 3 && e.away[3].name != "" && time.Since(e.changed[3]) > listedAfter+e.spared {
 		_ = e.change(caller{e.Node(1).Process(), e.dice}, 3, 0, true)
 	}
 	sim.Kill(e.Node(id))
@@ -192,13 +193,15 @@ func TestWhatHealsADoubleFault(t *testing.T) {
 		lasts []bool // for each policy, whether the outage goes on after one of the two is back
 	}{
 		{doubleFault{death, reboot, forGood, minute, minute}, []bool{person, itself, itself}},
+		{doubleFault{death, reboot, forGood, 19 * time.Second, minute}, []bool{person, itself, person}},
+		{doubleFault{partition, reboot, 25 * time.Second, 19 * time.Second, 20 * minute}, []bool{itself, person, itself}},
 		{doubleFault{reboot, death, 3 * minute, minute, forGood}, []bool{person, person, person}},
 		{doubleFault{zoneOff, crash, 6 * time.Hour, 10 * minute, minute}, []bool{person, itself, itself}},
 		{doubleFault{partition, death, 3 * minute, minute, forGood}, []bool{itself, person, itself}},
 		{doubleFault{death, crash, forGood, minute, minute}, []bool{person, itself, person}},
 		{doubleFault{zoneCut, death, 20 * minute, 19 * minute, forGood}, []bool{itself, person, person}},
 	} {
-		t.Run(fmt.Sprint(c.first.name, ",", c.second.name), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.first.name, ",", c.second.name, ",", c.gap), func(t *testing.T) {
 			t.Parallel()
 			for i, p := range policies {
 				outage := c.play(t, p, 1)

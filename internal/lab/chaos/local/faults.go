@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-draft, kill-draft-taker, kill-in-transaction, overload, restart-next, reboot, kill-in-reboot, reboot-beside-dead, demote, zone-loss, zone-restart."`
+	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-draft, kill-draft-taker, kill-in-transaction, overload, restart-next, reboot, kill-in-reboot, reboot-beside-dead, reboot-after-death, roll, new-key, demote, zone-loss, zone-restart."`
 	IOPS      []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold      time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm      time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -52,15 +52,17 @@ type strike struct {
 	depth int
 	// sudden leaves no time to ask which stacks the fault spares.
 	sudden bool
+	// besideVoter is a reboot while a node is away that may still have its votes, and is then waited for.
+	besideVoter bool
 }
 
 var faults = map[string]func(*strike) error{
-	"kill":      func(s *strike) error { return s.takeDown(history.Kill, s.sleep, s.victim) },
+	"kill":      (*strike).killVictim,
 	"kill-all":  func(s *strike) error { return s.takeDown(history.Kill, func() error { return nil }, s.nodes...) },
 	"kill-part": (*strike).killPart,
 	"restart":   (*strike).restart,
 	"pause":     (*strike).pauseVictim,
-	"partition": func(s *strike) error { return s.cut(history.Partition, []*node{s.victim}, s.others) },
+	"partition": (*strike).partition,
 	"split":     func(s *strike) error { return s.cut(history.Partition, []*node{s.victim, s.others[0]}, s.others[1:]) },
 	"one-way":   func(s *strike) error { return s.cut(history.OneWay, []*node{s.victim}, s.others) },
 	"cut-link":  func(s *strike) error { return s.cut(history.CutLink, []*node{s.victim}, s.others[:1]) },
@@ -90,6 +92,9 @@ var faults = map[string]func(*strike) error{
 	"kill-in-transaction": (*strike).killInTransaction,
 	"kill-in-reboot":      (*strike).killInReboot,
 	"reboot-beside-dead":  (*strike).rebootBesideDead,
+	"reboot-after-death":  (*strike).rebootAfterDeath,
+	"roll":                (*strike).rollReboots,
+	"new-key":             (*strike).changeKey,
 	"demote":              (*strike).demote,
 }
 
@@ -115,6 +120,9 @@ func (o Options) allows(kind string) error {
 	}
 	if kind == "reboot-beside-dead" && (o.Nodes < 5 || o.UpgradeFrom != "") {
 		return fmt.Errorf("%s needs five nodes of this release", kind)
+	}
+	if (kind == "roll" || kind == "new-key") && o.UpgradeFrom != "" {
+		return fmt.Errorf("%s needs nodes of this release", kind)
 	}
 	if kind == "demote" && !slices.ContainsFunc(o.NodeFlag, func(flag string) bool { return strings.HasPrefix(flag, "--demote-after") }) {
 		return fmt.Errorf("%s needs a short delay: give --node-flag=--demote-after=1s", kind)
@@ -219,7 +227,7 @@ func (s *strike) sleep() (err error) {
 // during records a fault around do.
 func (s *strike) during(kind history.Kind, note string, nodes []*node, do func() error) error {
 	spared := s.spared(nodes, s.load.Stacks())
-	fault := history.Fault{Kind: kind, Note: note, Span: history.Span{Start: history.Now()}, Rebooted: kind == history.PowerLoss && !s.plan.KeepMarks}
+	fault := history.Fault{Kind: kind, Note: note, Span: history.Span{Start: history.Now()}, Rebooted: (kind == history.PowerLoss || s.besideVoter) && !s.plan.KeepMarks}
 	for _, n := range nodes {
 		fault.Nodes = append(fault.Nodes, n.Name)
 	}
@@ -322,6 +330,10 @@ func (s *strike) killPart() error {
 		return nil
 	})
 }
+
+func (s *strike) killVictim() error { return s.takeDown(history.Kill, s.sleep, s.victim) }
+
+func (s *strike) partition() error { return s.cut(history.Partition, []*node{s.victim}, s.others) }
 
 func (s *strike) pauseVictim() error {
 	return s.during(history.Pause, "", []*node{s.victim}, func() error {

@@ -46,6 +46,22 @@ func (s *strike) rebootBesideDead() error {
 	return s.await("the promotion", s.repaired)
 }
 
+// rebootAfterDeath reboots a node in good order before a death is known, or about as it becomes so. Stacks may wait until the victim is back.
+func (s *strike) rebootAfterDeath() error {
+	s.sudden = true
+	err := s.takeDown(history.Kill, func() error {
+		wait.For(s.ctx, chaos.Between(s.random, 0, s.hold))
+		b := s.beside()
+		b.besideVoter = true
+		defer wait.For(s.ctx, s.hold)
+		return b.takeDown(history.Restart, b.beforeReboot(b.victim), b.victim)
+	}, s.victim)
+	if err != nil {
+		return err
+	}
+	return s.await("the promotion", s.repaired)
+}
+
 func (s *strike) isListedDown(ctx context.Context) error {
 	api := client.New(s.others[0].API, s.dev.Token)
 	defer api.Close()
@@ -56,23 +72,25 @@ func (s *strike) isListedDown(ctx context.Context) error {
 	return err
 }
 
-// killInReboot ends a node in its orderly stop, or soon after, and again in its start.
-func (s *strike) killInReboot() error {
+func (s *strike) killInReboot() error { return s.killInStop("in a reboot", s.beforeReboot(s.victim)) }
+
+// killInStop ends the victim in its orderly stop, or soon after, and again in its start. It calls whileOff after each.
+func (s *strike) killInStop(note string, whileOff func() error) error {
 	const stopTime, startTime = 2 * time.Second, time.Second
-	n, reboot := s.victim, s.beforeReboot(s.victim)
-	return s.during(history.Kill, "in a reboot", []*node{n}, func() error {
+	n := s.victim
+	return s.during(history.Kill, note, []*node{n}, func() error {
 		n.Signal(syscall.SIGTERM)
 		select {
 		case <-n.Exited():
 		case <-time.After(chaos.Between(s.random, 0, stopTime)):
 			n.Kill()
 		}
-		if err := errors.Join(reboot(), n.Start()); err != nil {
+		if err := errors.Join(whileOff(), n.Start()); err != nil {
 			return err
 		}
 		time.Sleep(chaos.Between(s.random, 0, startTime))
 		n.Kill()
-		return errors.Join(reboot(), n.Start())
+		return errors.Join(whileOff(), n.Start())
 	})
 }
 
