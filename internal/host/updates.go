@@ -21,6 +21,9 @@ const fetchPatience = 20 * time.Second
 // Kept returns the node's copies of the files that its images map.
 func (h *Host) Kept() *kept.Store { return h.kept }
 
+// PostgresMajors lists the versions of PostgreSQL that are installed now.
+func (h *Host) PostgresMajors() []string { return h.opts.Programs.PostgresMajors() }
+
 // keeping says where a program's files are kept. A container image brings its own.
 func (h *Host) keeping(p program) capture.Keeping {
 	if p.imageRoot != "" {

@@ -38,6 +38,7 @@ var everyVerb = map[string]string{
 	"fork":           "fork tally other --at then",
 	"backup":         "backup tally $UNUSED",
 	"restore":        "restore tally $BACKUP --yes",
+	"db upgrade":     "db upgrade tally --to " + laterMajor,
 	"move":           "move tally $OTHER",
 	"tokens create":  "tokens create new --app tally",
 	"tokens revoke":  "tokens revoke old",
@@ -60,6 +61,9 @@ func TestAQuickVerbCanBeCutAtEachStepAndRepeated(t *testing.T) {
 // must be as before the verb or as after an uncut one, and a repeat must leave the latter.
 func cutAtEachStep(t *testing.T, nodes int, verb string, killed victim) {
 	c := harness.Start(t, harness.Options{Nodes: nodes, Faults: true})
+	if verb == everyVerb["db upgrade"] {
+		installLaterPostgres(t, c, c.Nodes...)
+	}
 	folder := harness.Folder(t, map[string]string{"Procfile": "web: exec /usr/bin/python3 app.py", "app.py": smallTallySource})
 	s := &scene{Cluster: c, t: t, verb: verb, folder: folder}
 	s.set()
@@ -174,6 +178,9 @@ func (s *scene) look(mayRefuse ...string) map[string]string {
 	}
 	if seen["tally"] == absent {
 		return seen
+	}
+	if s.verb == everyVerb["db upgrade"] {
+		seen["major"] = majorOf(s.Cluster, "tally")
 	}
 	seen["off"] = fmt.Sprint(s.Status("tally").Off)
 	history, err := s.API(s.Live()).History(s.Context(), "tally")

@@ -154,6 +154,7 @@ func (a *API) addRoutes() {
 	a.handleAtHome("POST /v1/apps/{name}/points/present", token.Change, nil, a.markForFork)
 	a.handleAtHome("POST /v1/apps/{name}/origin", token.Change, a.createFork, a.fork)
 	a.handleAtHome("POST /v1/apps/{name}/restore", token.Change, prepareRestore, a.restore)
+	a.handleAtHome("POST /v1/apps/{name}/database/upgrade", token.Change, needsLevelSeven, a.upgradeDatabase)
 	a.handleAtHome(tunnelPattern, token.Console, nil, a.tunnel)
 }
 

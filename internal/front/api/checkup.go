@@ -38,7 +38,7 @@ func kernelSays(name string) string {
 
 func (a *API) serveVitals(context.Context, peer.ID, struct{}) (client.Vitals, error) {
 	v := client.Vitals{
-		Version: format.Release(), Kernel: kernelSays("osrelease"),
+		Version: format.Release(), Kernel: kernelSays("osrelease"), Postgres: strings.Join(a.Host.PostgresMajors(), ","),
 		FreeDiskBytes: a.Cluster.DiskFree(a.peers.Self()), FreeMemoryBytes: a.Stacks.Pace.FreeMemoryBytes(),
 	}
 	v.Key, v.NextKey = a.peers.Fingerprints()

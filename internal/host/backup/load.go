@@ -77,14 +77,35 @@ type Source struct {
 	KeepTimes func(archive io.Reader, unpack func(io.Reader) error) error
 	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
 	CheckSize func() error
-	// BeforeSwap, if set, keeps the old data once the app has stopped. The restore goes on if it fails.
+	// BeforeSwap, if set, keeps the old data once the app has stopped.
 	BeforeSwap func(context.Context) error
 }
 
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
 // Only when both are whole does it stop the app and swap them in; ctx does not end that once it has committed.
 func (k *Keeper) LoadBackup(ctx context.Context, b Source) error {
-	g, err := k.stack.Runner.Admit(ctx, k.stack.Database.IsAtFault) // a restore is the cure for that
+	return k.replace(ctx, restoring, b, k.stack.Database.IsAtFault, func(g *guest.Guest, b Source) (cameToCommit bool, err error) { // a restore is the cure for that
+		k.staging.loading.Store(true)
+		defer k.staging.loading.Store(false)
+		if err = k.stageBackup(g.Context(), b); err != nil {
+			return false, err
+		}
+		return k.swapIn(g, restoring, b, nil)
+	})
+}
+
+// replacement has the words for a restore or an upgrade.
+type replacement struct {
+	name, note, done string
+	// endsGuests ends the others: they would keep the old files open, see half of the new ones, or write in vain.
+	endsGuests error
+}
+
+var restoring = replacement{"restore", "it was restored", "the data is restored", errors.New("a restore is replacing the app's data; try again when it has ended")}
+
+// replace has work stage new data and swap it in, and then tidies up and starts the app.
+func (k *Keeper) replace(ctx context.Context, r replacement, b Source, excused func(error) bool, work func(*guest.Guest, Source) (cameToCommit bool, _ error)) error {
+	g, err := k.stack.Runner.Admit(ctx, excused)
 	if err != nil {
 		return err
 	}
@@ -95,17 +116,12 @@ func (k *Keeper) LoadBackup(ctx context.Context, b Source) error {
 	b.Notes = notes
 	k.staging.setInUse(true)
 	defer k.staging.setInUse(false)
-	k.staging.loading.Store(true)
-	defer k.staging.loading.Store(false)
 	if err := k.checkRedisIsSettled(b); err != nil {
 		return err
 	}
-	cameToCommit := false
-	if err = k.stageBackup(ctx, b); err == nil {
-		cameToCommit, err = k.swapInBackup(g, b)
-	}
+	cameToCommit, err := work(g, b)
 	if err != nil && cameToCommit {
-		return errors.Join(fmt.Errorf("the restore was interrupted, and has replaced all or nothing, so run it again: %w", err),
+		return errors.Join(fmt.Errorf("the %s was interrupted, and has replaced all or nothing, so run it again: %w", r.name, err),
 			k.step(k.opts.Lifetime, app.DB, nil, nil, "drop_cluster")) // one that has committed has another name
 	} else if err != nil {
 		return errors.Join(fmt.Errorf("nothing was changed: %w", g.Blame(err)),
@@ -116,7 +132,7 @@ func (k *Keeper) LoadBackup(ctx context.Context, b Source) error {
 		err = errors.Join(err, k.stack.App.Ensure(ctx))
 	}
 	if err != nil {
-		return fmt.Errorf("the data is restored, but: %w", err)
+		return fmt.Errorf("%s, but: %w", r.done, err)
 	}
 	return nil
 }
@@ -160,18 +176,41 @@ func (k *Keeper) stageDatabase(ctx context.Context, dump *bufio.Reader, b Source
 	if err != nil {
 		return err
 	}
-	server, err := k.stack.Runner.NewServer(Program{k.opts.Programs.RestoringPostgres(), "restore", app.DB})
+	server, err := k.bootCluster(ctx, Program{k.opts.Programs.RestoringPostgres(), "restore", app.DB})
 	if err != nil {
 		return err
 	}
 	defer server.Close()
-	err = k.fillCluster(ctx, server, dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
+	err = k.fillCluster(ctx, server, loading{dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
 		loader.UsePaths(b.SearchPaths)
 		return nil
-	})
+	}})
 	if err != nil {
 		return err
 	}
+	return stopCleanly(ctx, server)
+}
+
+// bootCluster returns a new one on the database's volume, which the caller closes.
+func (k *Keeper) bootCluster(ctx context.Context, p Program) (Server, error) {
+	server, err := k.stack.Runner.NewServer(p)
+	if err != nil {
+		return nil, err
+	} else if err := bootNew(ctx, server); err != nil {
+		server.Close()
+		return nil, err
+	}
+	return server, nil
+}
+
+func bootNew(ctx context.Context, server Server) error {
+	if err := server.Boot(ctx); err != nil {
+		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
+	}
+	return nil
+}
+
+func stopCleanly(ctx context.Context, server Server) error {
 	failure, err := server.Stop(ctx)
 	if failure != "" {
 		return fmt.Errorf("stop the new cluster (see `tidewell logs`): %s", failure)
@@ -179,28 +218,33 @@ func (k *Keeper) stageDatabase(ctx context.Context, dump *bufio.Reader, b Source
 	return err
 }
 
-// fillCluster boots a new cluster, and loads a dump into it.
-func (k *Keeper) fillCluster(ctx context.Context, server Server, dump *bufio.Reader, settings []pgdump.Setting, notes io.Writer, prepare func(*pgdump.Loader) error) error {
-	if err := server.Boot(ctx); err != nil {
-		return fmt.Errorf("make a new cluster (see `tidewell logs`): %w", err)
-	}
+// loading is a dump, and how it is to be loaded.
+type loading struct {
+	dump     *bufio.Reader
+	settings []pgdump.Setting
+	notes    io.Writer
+	prepare  func(*pgdump.Loader) error
+}
+
+// fillCluster loads a dump into a new cluster.
+func (k *Keeper) fillCluster(ctx context.Context, server Server, l loading) error {
 	conn, err := server.Dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	loader, err := pgdump.NewLoader(ctx, conn, service.PostgresUser, service.PostgresDatabase, notes)
+	loader, err := pgdump.NewLoader(ctx, conn, service.PostgresUser, service.PostgresDatabase, l.notes)
 	if err != nil {
 		return err
 	}
 	loader.UseSpools(k.spools())
-	for _, setting := range settings {
+	for _, setting := range l.settings {
 		loader.Keep(setting)
 	}
-	if err := prepare(loader); err != nil {
+	if err := l.prepare(loader); err != nil {
 		return err
 	}
-	switch err = k.loadDump(ctx, loader, dump); {
+	switch err = k.loadDump(ctx, loader, l.dump); {
 	case err != nil && server.Cell().OutOfMemory():
 		return fmt.Errorf("the new cluster passed its memory limit of %d MiB: %w", server.Service().Limits.MemoryBytes>>20, err)
 	case errors.Is(err, io.ErrUnexpectedEOF):

@@ -32,13 +32,10 @@ func (s *staging) setInUse(inUse bool) {
 	s.inUse = inUse
 }
 
-// errSwapping ends the other guests: they would keep the old files open, or see half of the new ones.
-var errSwapping = errors.New("a restore is replacing the app's data; try again when it has ended")
-
-// swapInBackup stops the app first, since it has the old files open and may save as it leaves. Requests wait.
-// Ending the guest calls the swap off, until it has come to the commit.
-func (k *Keeper) swapInBackup(g *guest.Guest, b Source) (cameToCommit bool, err error) {
-	readmit, err := g.EndOthers(errSwapping)
+// swapIn stops the app first, since it has the old files open and may save as it leaves. Requests wait.
+// Ending the guest calls the swap off, until it has come to the commit. stage, unless nil, runs once nothing can write.
+func (k *Keeper) swapIn(g *guest.Guest, r replacement, b Source, stage func() error) (cameToCommit bool, err error) {
+	readmit, err := g.EndOthers(r.endsGuests)
 	defer readmit()
 	if err != nil {
 		return false, err
@@ -58,7 +55,12 @@ func (k *Keeper) swapInBackup(g *guest.Guest, b Source) (cameToCommit bool, err 
 	}
 	if b.BeforeSwap != nil {
 		if err := b.BeforeSwap(g.Context()); err != nil {
-			fmt.Fprintf(b.Notes, "The point before this restore lacks what was written while it loaded: %v\n", err)
+			return false, err
+		}
+	}
+	if stage != nil {
+		if err := stage(); err != nil {
+			return false, err
 		}
 	}
 	restore := rand.Text()
@@ -77,12 +79,12 @@ func (k *Keeper) swapInBackup(g *guest.Guest, b Source) (cameToCommit bool, err 
 	if err := k.emptyCache(g.Context(), b); err != nil {
 		return false, fmt.Errorf("empty the cache: %w", err)
 	}
-	k.stack.Runner.Logf("a restore is swapping its data in")
+	k.stack.Runner.Logf("the %s is swapping its data in", r.name)
 	if err := step(app.DB, "commit_cluster"); err != nil {
 		return true, err
 	}
 	// The old server goes first, as its next boot discards what it takes from here on.
-	if err := k.stack.Database.Restart(k.opts.Lifetime, "it was restored"); err != nil {
+	if err := k.stack.Database.Restart(k.opts.Lifetime, r.note); err != nil {
 		return true, err
 	}
 	return true, step(app.Web, "swap_data")

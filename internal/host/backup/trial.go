@@ -45,12 +45,41 @@ var ErrWouldNotRestore = errors.New("it would not restore")
 // dumpAndTry fails unless the dump loads. With errNoRoomToTry it has still written all of it.
 // It fills in the search paths of about.
 func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump) error {
-	select { // trials share a port, and each may take much memory
-	case k.trialTurn <- struct{}{}:
-		defer func() { <-k.trialTurn }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	major, err := k.askStep(ctx, app.DB, "major_version")
+	if err != nil {
+		return err
 	}
+	endTurn, err := k.awaitTrialTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
+	err = k.dumpInto(ctx, dump, "", about.SearchPaths, func(ctx context.Context, input *bufio.Reader, prepare func(*pgdump.Loader) error) error {
+		return k.tryDump(ctx, major, loading{input, ofRole(about.RoleSettings), io.Discard, prepare})
+	})
+	if refusal, ok := errors.AsType[loadRefusal](err); ok {
+		return fmt.Errorf("%w: %w", ErrWouldNotRestore, refusal.error)
+	}
+	return err
+}
+
+// awaitTrialTurn has trials take turns, since they share a port and each may take much memory.
+func (k *Keeper) awaitTrialTurn(ctx context.Context) (end func(), _ error) {
+	select {
+	case k.trialTurn <- struct{}{}:
+		return func() { <-k.trialTurn }, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// loadRefusal is why a whole dump did not load.
+type loadRefusal struct{ error }
+
+// dumpInto has load read a dump as it is made. prepare tells the loader what its definitions must compare with, and to add to paths.
+func (k *Keeper) dumpInto(ctx context.Context, dump io.Writer, forMajor string, paths map[string]string,
+	load func(_ context.Context, _ *bufio.Reader, prepare func(*pgdump.Loader) error) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied, feed := io.Pipe()
@@ -58,18 +87,18 @@ func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump)
 	tried := make(chan error, 1)
 	go func() {
 		input := bufio.NewReaderSize(copied, dumpBufferBytes)
-		tried <- k.tryDump(ctx, input, ofRole(about.RoleSettings), func(loader *pgdump.Loader) error {
+		tried <- load(ctx, input, func(loader *pgdump.Loader) error {
 			if _, err := input.Peek(1); err != nil { // the head comes before it
 				return err
 			}
 			var comparisons map[string]string
 			err := json.Unmarshal(output.head, &comparisons)
-			loader.Expect(comparisons, about.SearchPaths)
+			loader.Expect(comparisons, paths)
 			return err
 		})
 		_, _ = io.Copy(io.Discard, copied)
 	}()
-	err := k.runDump(ctx, output)
+	err := k.runDump(ctx, output, forMajor)
 	if feed.CloseWithError(err); err != nil {
 		cancel()
 	}
@@ -79,7 +108,7 @@ func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump)
 	case errors.Is(refusal, errNoRoomToTry):
 		return refusal
 	default:
-		return fmt.Errorf("%w: %w", ErrWouldNotRestore, refusal)
+		return loadRefusal{refusal}
 	}
 }
 
@@ -105,14 +134,10 @@ func (d *headedDump) Write(p []byte) (int, error) {
 	return taken + passed, err
 }
 
-func (k *Keeper) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgdump.Setting, prepare func(*pgdump.Loader) error) error {
+func (k *Keeper) tryDump(ctx context.Context, major string, l loading) error {
 	trials := filepath.Join(k.opts.Dir, TrialsFolder)
 	if os.MkdirAll(trials, 0o700) != nil {
 		return errNoRoomToTry
-	}
-	major, err := k.askStep(ctx, app.DB, "major_version")
-	if err != nil {
-		return err
 	}
 	try := func(ctx context.Context, attach func(*sandbox.Cell) error) error {
 		server, err := k.stack.Runner.NewServer(Program{k.opts.Programs.TrialPostgres(major), "backup", ""})
@@ -123,16 +148,24 @@ func (k *Keeper) tryDump(ctx context.Context, dump *bufio.Reader, settings []pgd
 		if err := errors.Join(attach(server.Cell()), server.Furnish(ctx)); err != nil {
 			return err
 		}
-		if err := k.fillCluster(ctx, server, dump, settings, io.Discard, prepare); err != nil {
+		if err := bootNew(ctx, server); err != nil {
 			return err
 		}
-		return k.step(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Service().Port))
+		return k.fillAndCheck(ctx, server, l)
 	}
 	largestBytes, memoryBytes := k.largestGrowingVolume(trials), min(cmp.Or(k.opts.TrialMemoryBytes, trialMemoryBytes), k.mostTrialBytes())
 	if !k.hasRoomToTry(trials, memoryBytes, largestBytes+memoryBytes) {
 		return tryInMemory(ctx, memoryBytes, try)
 	}
 	return k.tryOnDisk(ctx, trials, largestBytes, try)
+}
+
+// fillAndCheck is for a dump of the app's present database, whose generated columns must get the same values.
+func (k *Keeper) fillAndCheck(ctx context.Context, server Server, l loading) error {
+	if err := k.fillCluster(ctx, server, l); err != nil {
+		return err
+	}
+	return k.step(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Service().Port))
 }
 
 // trial loads a dump into a cell, once attach has given that a folder for it.

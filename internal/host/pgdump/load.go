@@ -20,6 +20,7 @@ type Loader struct {
 	conn           *pgconn.PgConn
 	user, database string
 	notes          io.Writer
+	onlyChanges    bool
 
 	settings       []keptSetting // made for good last, since they may name what the dump creates
 	mode           mode
@@ -58,6 +59,9 @@ func (l *Loader) ServerMajor() string {
 	_, _ = fmt.Sscanf(l.conn.ParameterStatus("server_version"), "%d", &major) // zero is earlier than any
 	return strconv.Itoa(major)
 }
+
+// NoteOnlyChanges is for a dump of an app's own database, in which the statements about its name and its role change nothing.
+func (l *Loader) NoteOnlyChanges() { l.onlyChanges = true }
 
 // Load runs a dump in the plain format. After an error the database holds a part of it.
 func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
@@ -111,7 +115,7 @@ func (l *Loader) finish(ctx context.Context) error {
 		}
 	}
 	for _, kind := range foreign {
-		if count := l.skipped[kind.what]; count > 0 {
+		if count := l.skipped[kind.what]; count > 0 && !l.onlyChanges {
 			fmt.Fprintf(l.notes, "Skipped %s (statements: %d)\n", kind.what, count)
 		}
 	}

@@ -3,6 +3,7 @@ package service
 import (
 	_ "embed"
 	"path"
+	"slices"
 	"strconv"
 
 	"tidewell/internal/host/pgdump"
@@ -50,7 +51,14 @@ func (p Programs) BackupStep(step ...string) Service {
 // It is kept only after a clean stop, so its commits need not wait.
 func (p Programs) RestoringPostgres() Service { return p.loadingPostgres(restoringPort) }
 
-// TrialPostgres describes a cluster like a restore's, which is never kept. It takes the app's major version.
+// UpgradingPostgres describes a cluster like a restore's, of another major version. It has TLS, since the app's would not boot on a build without.
+func (p Programs) UpgradingPostgres(major int) Service {
+	s := p.loadingPostgres(restoringPort, tlsSettings...)
+	s.Env, s.Files = append(s.Env, "MAJOR="+strconv.Itoa(major)), tlsFiles
+	return s
+}
+
+// TrialPostgres describes a cluster like a restore's, which is never kept.
 func (p Programs) TrialPostgres(major string) Service {
 	s := p.loadingPostgres(trialPort, "fsync=off", "full_page_writes=off")
 	s.Env = append(s.Env, "MAJOR="+major)
@@ -58,7 +66,7 @@ func (p Programs) TrialPostgres(major string) Service {
 }
 
 func (p Programs) loadingPostgres(port int, moreSettings ...string) Service {
-	s := p.postgres("restoring", port, append(moreSettings,
+	s := p.postgres("restoring", port, append(slices.Clip(moreSettings),
 		"synchronous_commit=off", "max_wal_size=32MB", "checkpoint_warning=0",
 		"autovacuum=off", "maintenance_work_mem=256MB", "max_locks_per_transaction=1024", "log_min_messages=fatal",
 	))

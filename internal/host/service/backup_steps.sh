@@ -116,15 +116,17 @@ dump_as() (
 )
 
 # Prints the snapshot's COMPARISONS on one line, and then the dump. A later version's pg_dump may write what this server cannot read.
+# The arguments are the attempts, the major version that the dump is for if that is another, and the port of a shared session.
 dump() {
-	local version role status
+	local version major role status
 	choose_role
 	version=$(ask --command 'SHOW server_version_num')
 	role=$(ask --command "SELECT coalesce(to_regrole('backup')::text, 'app')")
-	pg_dump --version | grep -q ") $((version / 10000))[^0-9]" || PATH=/usr/lib/postgresql/$((version / 10000))/bin:$PATH
+	major=${2:-$((version / 10000))}
+	pg_dump --version | grep -q ") $major[^0-9]" || PATH=/usr/lib/postgresql/$major/bin:$PATH
 	for _ in $(seq "$1"); do
 		status=0
-		dump_as "$role" "${2:-}" 2>complaints || status=$?
+		dump_as "$role" "${3:-}" 2>complaints || status=$?
 		if [ "$status" != "$OUTDATED" ]; then
 			uniq complaints >&2
 			return "$status"
@@ -191,6 +193,13 @@ check_generated() {
 		echo "a restore would compute other values for $changed, whose function is not immutable, or whose type, text search or settings have changed: update its rows, or keep the values with ALTER TABLE ... ALTER COLUMN ... DROP EXPRESSION" >&2
 		exit 1
 	fi
+}
+
+# A load gathers no statistics, and the planner would do without until autovacuum comes.
+analyze() {
+	PGPORT=$1
+	choose_role
+	ask --command 'SET default_transaction_read_only = off' --command 'SET client_min_messages = error' --command ANALYZE
 }
 
 # These have the app's volume.
@@ -314,6 +323,6 @@ commit_cluster() {
 # Prints something if the named restore has committed. A boot may be renaming its cluster, so the order matters.
 find_commit() { if [ -e "/data/restored/restore.$1" ] || [ -e "/data/pg/restore.$1" ]; then echo found; fi; }
 
-drop_cluster() { rm -rf /data/restoring /data/new; }
+drop_cluster() { rm -rf /data/restoring /data/new /data/dropped; }
 
 "$@"

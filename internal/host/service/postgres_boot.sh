@@ -7,6 +7,11 @@ cd /data
 if [ "$CLUSTER" = restoring ]; then
 	rm -rf restoring
 else
+	# An upgrade's copy would lack what this server takes. This rename and the one that commits exclude each other.
+	if [ -d restoring ] && ! "$MAY_BE_RESTORING"; then
+		rm -rf dropped
+		mv -T restoring dropped || [ ! -d restoring ]
+	fi
 	# A restore commits by giving its cluster this name.
 	if [ -d restored ]; then
 		[ ! -d pg ] || mv pg replaced
@@ -14,13 +19,14 @@ else
 		sync .
 	fi
 	[ ! -d replaced ] || rm -rf replaced
-	if [ -d restoring ] || [ -d new ]; then "$MAY_BE_RESTORING" || rm -rf restoring new; fi
+	[ ! -d dropped ] || rm -rf dropped || true # its server may still be writing; the next boot goes on
+	if [ -d new ]; then "$MAY_BE_RESTORING" || rm -rf new; fi
 fi
 
 # Only its own major version can read a cluster, and a newer one may have been installed since.
-# A backup's trial has no pg beside it, and is told the version.
+# A trial and an upgrade are told the version.
 major=${MAJOR:-}
-[ ! -s pg/PG_VERSION ] || read -r major <pg/PG_VERSION
+[ -n "$major" ] || [ ! -s pg/PG_VERSION ] || read -r major <pg/PG_VERSION
 if [ -n "$major" ] && ! postgres --version | grep -q ") $major[^0-9]"; then
 	PATH=/usr/lib/postgresql/$major/bin
 	if [ ! -x "$PATH/postgres" ]; then

@@ -49,11 +49,7 @@ func (p Programs) Find() (Programs, error) {
 // CheckPostgres refuses a PostgreSQL that lacks the role and the settings that a boot uses.
 func (p Programs) CheckPostgres() error {
 	const oldestMajor = 15
-	banner, err := exec.Command(filepath.Join(p.PostgresBin, "postgres"), "--version").Output()
-	var major int
-	if err == nil {
-		_, err = fmt.Sscanf(string(banner), "postgres (PostgreSQL) %d", &major)
-	}
+	major, err := majorOf(filepath.Join(p.PostgresBin, "postgres"))
 	if err != nil {
 		return fmt.Errorf("ask %s/postgres for its version: %w", p.PostgresBin, err)
 	}
@@ -61,6 +57,24 @@ func (p Programs) CheckPostgres() error {
 		return fmt.Errorf("PostgreSQL %d is too old: install %d or later, or name its bin folder with --postgres-bin", major, oldestMajor)
 	}
 	return nil
+}
+
+func majorOf(server string) (major int, _ error) {
+	banner, err := exec.Command(server, "--version").Output()
+	if err == nil {
+		_, err = fmt.Sscanf(string(banner), "postgres (PostgreSQL) %d", &major)
+	}
+	return major, err
+}
+
+// PostgresMajors lists the versions that a boot could run now.
+func (p Programs) PostgresMajors() (majors []string) {
+	for _, server := range p.PostgresServers() {
+		if major, err := majorOf(server); err == nil {
+			majors = append(majors, strconv.Itoa(major))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(majors)))
 }
 
 // Dirs lists the folders that a sandbox must show for the programs to run: for each,

@@ -95,6 +95,25 @@ func snapshotData(ctx context.Context, v stack.Visit, instance stack.Instance, c
 
 // LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in source's functions.
 func LoadBackup(ctx context.Context, v stack.Visit, source backup.Source) error {
+	return replaceData(ctx, v, source, func(instance stack.Instance, limit int64, source backup.Source) error {
+		began := v.State().Applied
+		if err := markBefore(ctx, v, app.BeforeRestore, source.Notes); err != nil {
+			return err
+		}
+		v.SetQuota(backup.RestoreRoom * limit)
+		source.KeepTimes = keepingTimes(v)
+		source.BeforeSwap = func(ctx context.Context) error {
+			if err := renewWayBack(ctx, v, began); err != nil {
+				fmt.Fprintf(source.Notes, "The point before this restore lacks what was written while it loaded: %v\n", err)
+			}
+			return nil
+		}
+		return instance.LoadBackup(ctx, source)
+	})
+}
+
+// replaceData completes source for a restore or an upgrade. That may raise the quota, whose limit is then set again.
+func replaceData(ctx context.Context, v stack.Visit, source backup.Source, replace func(_ stack.Instance, limit int64, _ backup.Source) error) error {
 	done, err := v.BeginChange()
 	if err != nil {
 		return err
@@ -112,15 +131,8 @@ func LoadBackup(ctx context.Context, v stack.Visit, source backup.Source) error 
 	if err != nil {
 		return err
 	}
-	began := v.State().Applied
-	if err := markBefore(ctx, v, app.BeforeRestore, source.Notes); err != nil {
-		return err
-	}
-	v.SetQuota(backup.RestoreRoom * limit)
 	defer v.SetQuota(limit)
-	source.Notes, source.Flush = v.Gated(ctx, source.Notes), v.Flush
-	source.KeepTimes, source.Static = keepingTimes(v), current.Static != ""
-	source.BeforeSwap = func(ctx context.Context) error { return renewWayBack(ctx, v, began) }
+	source.Notes, source.Flush, source.Static = v.Gated(ctx, source.Notes), v.Flush, current.Static != ""
 	source.CheckSize = func() error {
 		const stagingBytes = 1 << 20 // for the restore's own files, beside those of a full volume
 		after, err := usedBytes(v)
@@ -131,7 +143,7 @@ func LoadBackup(ctx context.Context, v stack.Visit, source backup.Source) error 
 		}
 		return err
 	}
-	return instance.LoadBackup(ctx, source)
+	return replace(instance, limit, source)
 }
 
 // renewWayBack adds to the restore's point, if it has one, what was written while it loaded.

@@ -19,7 +19,7 @@ func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE", "LEVEL", "VERSION", "KERNEL", "FREE-DISK", "FREE-MEMORY", "KEY"}, func(n client.Node) []string {
+	return printList(v.Format, nodes, []string{"NAME", "STATE", "HTTP", "API", "PEER", "ZONE", "LEVEL", "VERSION", "POSTGRES", "KERNEL", "FREE-DISK", "FREE-MEMORY", "KEY"}, func(n client.Node) []string {
 		if n.Slow {
 			n.State += ",slow"
 		}
@@ -28,9 +28,9 @@ func (v *nodesVerb) Run(ctx context.Context, api *client.Client) error {
 		}
 		row := []string{n.Name, n.State, n.HTTP, n.API, n.Peer, n.Zone, strconv.Itoa(n.Level)}
 		if n.Vitals == (client.Vitals{}) {
-			return append(row, "-", "-", "-", "-", "-")
+			return append(row, "-", "-", "-", "-", "-", "-")
 		}
-		return append(row, n.Version, n.Kernel, gibibytes(n.FreeDiskBytes), gibibytes(n.FreeMemoryBytes), strings.TrimSuffix(n.Key+","+n.NextKey, ","))
+		return append(row, n.Version, n.Postgres, n.Kernel, gibibytes(n.FreeDiskBytes), gibibytes(n.FreeMemoryBytes), strings.TrimSuffix(n.Key+","+n.NextKey, ","))
 	})
 }
 

@@ -14,6 +14,8 @@ type Vitals struct {
 	Kernel          string `json:"kernel,omitempty"`
 	FreeDiskBytes   int64  `json:"free_disk_bytes,omitempty"`
 	FreeMemoryBytes int64  `json:"free_memory_bytes,omitempty"`
+	// Postgres lists its major versions, with commas between them.
+	Postgres string `json:"postgres,omitempty"`
 	// Key and NextKey are fingerprints of the cluster keys that it takes.
 	Key     string `json:"key,omitempty"`
 	NextKey string `json:"next_key,omitempty"`
