@@ -20,7 +20,7 @@ const (
 		CREATE UNLOGGED TABLE scraps AS SELECT 1 AS n; CREATE VIEW others AS SELECT id FROM people WHERE mail IS DISTINCT FROM 'Ä1';
 		CREATE TABLE parts (n int REFERENCES people) PARTITION BY HASH (n); CREATE TABLE part PARTITION OF parts FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 		CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM people; SELECT lo_from_bytea(4242, 'large'); ALTER DATABASE app SET timezone = 'Asia/Tokyo'`
-	variedDigest = `SELECT md5(string_agg(people::text, '' ORDER BY id)), (TABLE scraps), (SELECT count(*) FROM others), (TABLE counted), lo_get(4242),
+	variedDigest = `SELECT md5(string_agg(people::text, '' ORDER BY id)), (SELECT count(*) FROM others), (TABLE counted), lo_get(4242),
 		current_setting('timezone'), (SELECT last_value FROM people_id_seq) FROM people`
 )
 
@@ -50,6 +50,7 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 	c.SQL(a.name, "DROP VIEW gone")
 	c.Tidewell(upgrade...)
 	requireWhole(c, a.name, laterMajor)
+	require.Equal(t, "1", c.SQL(a.name, "TABLE scraps"))
 	require.Equal(t, "t", c.SQL(a.name, "SELECT count(*) > 0 FROM pg_stats WHERE tablename = 'people'"))
 	boot := a.writeAndRead(c.Live()).Boot
 	c.Tidewell(upgrade...)
