@@ -42,3 +42,21 @@ Only the peers' TLS and the API token derive from it, so nothing stored changes.
 | Reread the file while running | No restart, but connections made with the old key must then be cut, with their requests. A restart ends them in good order |
 | A second line in the key file | A key may have several lines already |
 | Send the new key over the cluster | Whoever has the old key would get it |
+
+## The scenario
+
+`tidelab bench rolling` has `fleet-share`'s crowd. Its sleepers wake again and again, each up to `--window` after its own sleep, since a round's pauses would spare whole turns. `roll --reboot` leads. A reboot takes the node off the clients' list, stops it,
+and starts it with an empty `/dev/shm`, its folder out of the page cache and another build name. Then libc is replaced on each running node. No request is sent twice, and only a boot that no visitor waits for is allowed.
+
+Its first quick runs, on four cores of a machine that lost half its time to steal, showed three faults that owe nothing to that:
+
+| Seen | Cause | Now |
+|---|---|---|
+| 6 of 31 wakes in the libc update were cold, and one was refused. One app booted three times | A sleeper's renewal stops it, and whoever comes then waits for the boots. Their arrival calls the stop off after the app has gone, so it is tried again | A sleeper that was used in the last 10 minutes, or half of `--renew-within`, counts as awake: its app is renewed beside its predecessor, and its servers wait for a longer sleep, within their 30 days |
+| 7 of 70 wakes in the kernel patch were cold | A stack that fell idle between `prepare-reboot` and the stop was stopped cleanly, since keeping both images and keys cannot be called off | That sleep keeps both, and holds requests as an eviction does. The next run had 0 |
+| Two requests to an awake app said `Tidewell-Wake: cold` | A successor had come up while its predecessor answered them | Such a start is no request's wake |
+
+So the scenario's sleepers, which are never left for 40 s, get new apps and keep their old servers. A server's renewal still costs a visitor who meets it a boot, and `fleet-share` renews those with nobody coming.
+Taking any sleep once 24 hours are nearly over would have kept the old deadline, and with it the boots, for just the stacks that are most likely to be visited.
+
+A test of renewals then woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake.

@@ -15,7 +15,7 @@ import (
 
 func TestRollingRefusesNothingAndBootsForNoVisitor(t *testing.T) {
 	config := tinyShare(t)
-	config.Scenarios, config.RenewWithin = []string{report.Rolling}, 20*time.Second
+	config.Scenarios, config.RenewWithin = []string{report.Rolling}, 30*time.Second
 	results, err := bench.Run(t.Context(), config, t.Output())
 	require.NoError(t, err)
 	for _, series := range []string{report.Rolling, report.RollingAwake} {

@@ -9,8 +9,8 @@ var presets = map[string]struct{ full, quick string }{
 		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 rounds=2 idle=3s window=9s follow=2s renew-within=20s",
 	},
 	"rolling": {
-		"stacks=5 idle=20s own-timer=true window=20s follow=5s renew-within=1m reboot=20s",
-		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 idle=3s window=6s follow=2s renew-within=20s reboot=2s",
+		"stacks=5 idle=15s own-timer=true window=15s follow=5s renew-within=80s reboot=20s",
+		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 idle=3s window=6s follow=2s renew-within=30s reboot=2s",
 	},
 	"mixed-storm": {
 		"train=0 wakes=368 floor=1",
