@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// system_user is a reserved word from version 16 on.
 	variedSchema = `CREATE EXTENSION citext; CREATE EXTENSION pgcrypto; CREATE TYPE mood AS ENUM ('up', 'down');
-		CREATE TABLE people (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, mail citext NOT NULL UNIQUE, system_user text, mood mood, twice int GENERATED ALWAYS AS (id * 2) STORED);
-		INSERT INTO people (mail, system_user, mood) SELECT 'Ä' || n, md5(n::text), 'up' FROM generate_series(1, 1000) n;
+		CREATE TABLE people (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, mail citext NOT NULL UNIQUE, login text, mood mood, twice int GENERATED ALWAYS AS (id * 2) STORED);
+		INSERT INTO people (mail, login, mood) SELECT 'Ä' || n, md5(n::text), 'up' FROM generate_series(1, 1000) n;
 		CREATE UNLOGGED TABLE scraps AS SELECT 1 AS n; CREATE VIEW others AS SELECT id FROM people WHERE mail IS DISTINCT FROM 'Ä1';
 		CREATE TABLE parts (n int REFERENCES people) PARTITION BY HASH (n); CREATE TABLE part PARTITION OF parts FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 		CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM people; SELECT lo_from_bytea(4242, 'large'); ALTER DATABASE app SET timezone = 'Asia/Tokyo'`
@@ -42,6 +41,7 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 	backups := harness.TempDir(t)
 	c.Tidewell("backup", a.name, filepath.Join(backups, old))
 	c.Tidewell("mark", a.name, "old")
+	c.SQL(a.name, `ALTER TABLE people RENAME login TO "system_user"`) // which is reserved from version 16 on
 
 	c.SQL(a.name, "CREATE VIEW gone AS SELECT checkpoints_timed FROM pg_stat_bgwriter") // version 17 has dropped that column
 	if old < "17" {
