@@ -76,7 +76,8 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 	lacking.Argv = plainArgv
 	c.Restart(lacking)
 	c.Tidewell("move", a.name, lacking.Name)
-	require.Contains(t, c.Refused("psql", a.name, "-c", "SELECT"), "install postgresql-"+laterMajor)
+	c.Refused("psql", a.name, "-c", "SELECT")
+	require.Contains(t, c.Tidewell("logs", a.name), "install postgresql-"+laterMajor)
 	c.Tidewell("move", a.name, c.Nodes[0].Name)
 	a.writeAndRead(c.Live())
 
