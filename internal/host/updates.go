@@ -195,6 +195,12 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) map[app.Part
 	return needs
 }
 
+// RunsSteadily reports whether a stack is awake with no part on its way up or down. Of such a part Needs knows nothing.
+func (h *Host) RunsSteadily(id app.ID) bool {
+	found, awake := h.instances.Load(id)
+	return awake && found.(*Instance).ctx.Err() == nil && len(found.(*Instance).sealedParts()) == len(app.Parts)
+}
+
 // trustsProxyLabel repeats SealedPart.TrustsProxy in the image, since a stack at the oldest level cannot record it.
 const trustsProxyLabel = "trusts the proxy"
 

@@ -59,4 +59,6 @@ Its first quick runs, on four cores of a machine that lost half its time to stea
 So the scenario's sleepers, which are never left for 40 s, get new apps and keep their old servers. A server's renewal still costs a visitor who meets it a boot, and `fleet-share` renews those with nobody coming.
 Taking any sleep once 24 hours are nearly over would have kept the old deadline, and with it the boots, for just the stacks that are most likely to be visited.
 
-A test of renewals then woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake.
+A survey that met a stack in mid-wake or mid-sleep took its parts for current, and the next began their periods anew. That had only made `status` flicker, but a stack that sleeps often would now never have been due. Such a survey keeps what the last one found.
+
+A test of renewals also woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake.

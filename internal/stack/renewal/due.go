@@ -29,7 +29,9 @@ type waiting struct {
 	// cacheMustChange keeps the cache from waiting as long as an outdated one would.
 	cacheMustChange bool
 	retry           time.Time // after a renewal that failed
-	used            time.Time // last
+	// inFlux says that it was waking or falling asleep. Its parts then count as before, or each sleep could begin their periods anew.
+	inFlux bool
+	used   time.Time // last
 }
 
 func (w waiting) outdated() []app.Part {
@@ -61,7 +63,7 @@ func (p Periods) next(id app.ID, w waiting, awake bool, now time.Time) (due step
 	awake = awake || now.Sub(w.used).Abs() < min(longestLull, p.Within/2)
 	for name, a := range w.parts {
 		switch {
-		case now.Before(w.retry):
+		case now.Before(w.retry), w.inFlux:
 		case !awake:
 			if passed(a.since, p.Within, early) {
 				return stopParts

@@ -67,13 +67,16 @@ func (r *renewer) survey(ctx context.Context) {
 	began, found := time.Now(), map[app.ID]waiting{}
 	replaced := map[kept.File]time.Time{} // zero while it is installed
 	for _, id := range r.Stacks.Held() {
+		wasInFlux := r.isInFlux(id)
 		state, _ := r.Stacks.Peek(id) // collect meets its error
 		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
 		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry, used: time.Unix(state.Usage.UsedUnix, 0)}
 		needs := r.Host.Needs(id, state.Sealed, release)
+		w.inFlux = wasInFlux || r.isInFlux(id)
 		for _, name := range app.Parts {
-			outdated := needs[name].Outdated || name == app.Cache && w.cacheMustChange
+			_, wasOutdated := r.waiting[id].parts[name]
+			outdated := needs[name].Outdated || w.inFlux && wasOutdated || name == app.Cache && w.cacheMustChange
 			a := cmp.Or(r.waiting[id].parts[name], age{noticed: began, since: began})
 			for _, file := range needs[name].Files {
 				at, seen := replaced[file]
@@ -91,7 +94,7 @@ func (r *renewer) survey(ctx context.Context) {
 			}
 		}
 		// Images of another kernel are left alone: a node that can run them may only be away.
-		if len(w.parts) > 0 && state.Suspended == 0 && r.Stacks.Keeper.AnswersFor(id, state.State) && (r.Stacks.Active(id) || r.Host.Has(id, state.Sealed)) {
+		if len(w.parts) > 0 && state.Suspended == 0 && r.Stacks.Keeper.AnswersFor(id, state.State) && (w.inFlux || r.Stacks.Active(id) || r.Host.Has(id, state.Sealed)) {
 			found[id] = w
 		}
 		r.Stacks.NoteOutdated(id, found[id].outdated())
@@ -101,6 +104,8 @@ func (r *renewer) survey(ctx context.Context) {
 		r.Logger.Warn("unused copies of files were not removed", "error", err)
 	}
 }
+
+func (r *renewer) isInFlux(id app.ID) bool { return r.Stacks.Active(id) && !r.Host.RunsSteadily(id) }
 
 // collect deletes the copies that no survey has wanted since then, unless an image that some log names maps them.
 func (r *renewer) collect(since time.Time) error {
