@@ -27,6 +27,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
+| Data and ownership | [major-upgrades](design/major-upgrades.md) | `db upgrade` is a restore of a dump that is made while nothing can write. It is tried out first, and any boot of the old server calls it off. Stands: yes. |
 | Data and ownership | [mending-the-redis-file](design/mending-the-redis-file.md) | Redis's own repair can leave a transaction open, so the node takes unfinished ones out first. |
 | Data and ownership | [old-disks](design/old-disks.md) | A mark in the machine's memory shows that a log is current; without one, the other voters must bound what it can have forgotten. |
 | Data and ownership | [one-short-disk](design/one-short-disk.md) | A quorum with room outvotes a short disk, which is left behind and moved, and a new disk fills as far as its neighbours. |
@@ -229,7 +230,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
-| [usr-overlay-gets-no-image](bugs/open/usr-overlay-gets-no-image.md) | C8 | On Linux 6.18, a node whose `/usr` is an overlay saves no images, so every wake is a boot. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |
@@ -691,6 +691,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [scheduled-call-cut](bugs/fixed/scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen. | fixed |
 | [second-sidekiq-hides-job](bugs/fixed/second-sidekiq-hides-job.md) | C8 | After a long sleep, one Sidekiq's heartbeat could hide the job of another | fixed |
 | [sidekiq-job-hidden](bugs/fixed/sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake. | fixed |
+| [usr-overlay-gets-no-image](bugs/fixed/usr-overlay-gets-no-image.md) | C8 | On some kernels, a node whose `/usr` is an overlay saved no images, so every wake was a boot. | fixed |
 | [wake-given-up](bugs/fixed/wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes. | fixed |
 | [work-looks-idle](bugs/fixed/work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle. | fixed |
 | [boots-without-pause](bugs/fixed/boots-without-pause.md) | C9 | An app that could not start was booted four times a second. | fixed |

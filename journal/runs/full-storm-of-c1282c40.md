@@ -42,4 +42,4 @@ The Node wakes read only 32 to 87 MB. So what is left is one thread's chain of 1
 
 It ran once at full size, on three nodes of that machine, with `--idle 30s --rounds 3 --renew-within 1m --time-limit 9m`. It was cut off after 860 s and one round, so there was no audit.
 **Of the 15 wakes, 13 were cold starts and 2 were refused.** It also reported that a stack was not renewed. The slowest answer took 3,187 ms. Awake stacks had a p99 of 26 ms over 5,138 requests, but waited up to 3.2 s in their renewal.
-Only the end of the output was kept, and [the cause was found later](../bugs/open/usr-overlay-gets-no-image.md).
+Only the end of the output was kept, and [the cause was found later](../bugs/fixed/usr-overlay-gets-no-image.md).
