@@ -126,10 +126,12 @@ func (f *rollingRun) wakeOnce(ctx context.Context, a arrival, upkeepEnded <-chan
 	}
 	isLast = wait.Closed(upkeepEnded)
 	how, phase := f.how(due)
-	how.mayBeAwake = true
 	sample := f.wake(ctx, a.stack, how, visits...)
 	if ctx.Err() != nil {
 		return false, ctx.Err()
+	}
+	if sample.Miss == report.NotAWake {
+		sample.Miss, sample.Detail, isCold = "", "", false
 	}
 	if sample.Tags = append(sample.Tags, phase); !isCold {
 		sample.Tags = append(sample.Tags, "not cold")
