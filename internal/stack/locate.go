@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"
+	"tidewell/internal/stack/noise"
 )
 
 const locateCall = "stack.locate"
@@ -48,6 +49,8 @@ type Ask struct {
 	OwnerSilent bool `cbor:"72,keyasint,omitempty"`
 	// Entry, if set, is the node that will send the request once it is told where.
 	Entry peer.ID `cbor:"80,keyasint,omitempty"`
+	// Sender is that of an HTTP request.
+	Sender noise.Sender `cbor:"137,keyasint,omitempty"`
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 
