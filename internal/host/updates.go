@@ -21,6 +21,9 @@ const fetchPatience = 20 * time.Second
 // Kept returns the node's copies of the files that its images map.
 func (h *Host) Kept() *kept.Store { return h.kept }
 
+// PostgresMajors lists the versions of PostgreSQL that are installed now.
+func (h *Host) PostgresMajors() []string { return h.opts.Programs.PostgresMajors() }
+
 // keeping says where a program's files are kept. A container image brings its own.
 func (h *Host) keeping(p program) capture.Keeping {
 	if p.imageRoot != "" {
@@ -190,6 +193,12 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) map[app.Part
 		needs[name] = need
 	}
 	return needs
+}
+
+// RunsSteadily reports whether a stack is awake with no part on its way up or down. Of such a part Needs knows nothing.
+func (h *Host) RunsSteadily(id app.ID) bool {
+	found, awake := h.instances.Load(id)
+	return awake && found.(*Instance).ctx.Err() == nil && len(found.(*Instance).sealedParts()) == len(app.Parts)
 }
 
 // trustsProxyLabel repeats SealedPart.TrustsProxy in the image, since a stack at the oldest level cannot record it.

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +24,9 @@ const clockTick = 10 * time.Millisecond
 
 // Member is a process of a cell. Its methods return zero once it has ended.
 type Member struct {
-	root *os.Root
-	pid  string
+	root  *os.Root
+	pid   string
+	sight *proc.Sight
 }
 
 // Members yields the cell's processes, the stub among them. Each is valid during its turn.
@@ -43,8 +43,9 @@ func (c *Cell) Members() iter.Seq[Member] {
 		}
 		defer dir.Close()
 		names, _ := dir.Readdirnames(-1) // within a root, ReadDir would stat each of the kernel's files
+		sight := proc.SightOf(c.Init.PID())
 		for _, name := range names {
-			if _, err := strconv.Atoi(name); err == nil && !yield(Member{root, name}) {
+			if _, err := strconv.Atoi(name); err == nil && !yield(Member{root, name, sight}) {
 				return
 			}
 		}
@@ -94,7 +95,7 @@ func (c *Cell) MainIsWaiting() bool {
 		return false
 	}
 	defer root.Close()
-	return strings.Contains(Member{root, strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
+	return strings.Contains(Member{root: root, pid: strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
 }
 
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches. One whose list cannot be read may.
@@ -109,7 +110,7 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 	defer file.Close()
 	lines := bufio.NewScanner(file)
 	for lines.Scan() {
-		if at := bytes.IndexByte(lines.Bytes(), '/'); at >= 0 && matches(string(lines.Bytes()[at:])) {
+		if name := m.sight.NameIn(lines.Text()); name != "" && matches(name) {
 			return true
 		}
 	}
