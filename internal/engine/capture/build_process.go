@@ -135,9 +135,6 @@ func (b *program) addThread(p *process, th *thread) {
 	if th.Nice != 0 {
 		t.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, th.Nice).Allow(unix.EACCES)
 	}
-	if b.processors != nil {
-		t.Call(unix.SYS_SCHED_SETAFFINITY, 0, len(bytesOf(b.processors)), bytesOf(b.processors)).Note("take the node's processors back")
-	}
 	if th.Affinity != nil {
 		t.Call(unix.SYS_SCHED_SETAFFINITY, 0, len(th.Affinity), th.Affinity).Allow(unix.EINVAL)
 	}

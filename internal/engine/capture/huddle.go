@@ -4,7 +4,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/proc"
-	"tidewell/internal/engine/stub"
 )
 
 // mostHuddled threads are led about as fast on one core as the tracer can ask them to.
@@ -53,25 +52,4 @@ func (h huddle) dismiss(tid int) {
 	if own, known := h.own[tid]; known {
 		_ = unix.SchedSetaffinity(tid, &own) // it fails only if the thread is dead, or its cgroup has lost them all
 	}
-}
-
-// mostBuiltOnOneCore processes are one chain of forks and new threads, with little to do side by side.
-const mostBuiltOnOneCore = 2
-
-// processorsToLend returns the stub's, if the tree is to be built on one core. Its threads get them back before they wait to be resumed.
-func processorsToLend(init *stub.Init, saved *tree) *unix.CPUSet {
-	own := new(unix.CPUSet)
-	if len(saved.Processes) > mostBuiltOnOneCore || newHuddle(saved).own == nil || unix.SchedGetaffinity(init.PID(), own) != nil {
-		return nil
-	}
-	return own
-}
-
-// holdStubHere has the stub, and so all that it forks, run on the caller's core until release.
-func holdStubHere(init *stub.Init, own *unix.CPUSet) (release func()) {
-	var core unix.CPUSet
-	if core.Set(ownProcessor()); own == nil || unix.SchedSetaffinity(init.PID(), &core) != nil {
-		return func() {}
-	}
-	return func() { _ = unix.SchedSetaffinity(init.PID(), own) } // it fails only if the stub is dead
 }

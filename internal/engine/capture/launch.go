@@ -56,7 +56,6 @@ func (r *Restored) launch() (*os.File, error) {
 	t.Mark(forked)
 	t.Call(unix.SYS_CLOSE, inheritedTrapFD)
 	r.init.SetMainPID(saved.MainPID)
-	defer holdStubHere(r.init, r.program.processors)()
 	if err := r.init.Run(t); err != nil {
 		reports.Close()
 		return nil, err
