@@ -1,6 +1,11 @@
 package host
 
 import (
+	"slices"
+	"strings"
+
+	"tidewell/internal/app"
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/host/link"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -33,4 +38,36 @@ func (p *process) isAtWork() bool {
 		}
 	}
 	return false
+}
+
+// noStatementLabel marks an image of the database in which no session was at work.
+const noStatementLabel = "runs no statement"
+
+// runsStatement may be asked of a frozen database.
+func (p *process) runsStatement() bool {
+	for member := range p.cell.Members() {
+		if service.RunsStatement(member.Title()) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasAskedNothing reports whether the app's timers have sent no packet within the stack, and its sleep has cut off no query.
+// Most wakes are like that, and so need no look at the servers' processes, nor to wait until those have been led in.
+func (a *appPart) hasAskedNothing(s *start, web *process) bool {
+	if slices.Contains(s.called, app.DB) {
+		if db := a.in.db.current(); db == nil || db.imageLabel != noStatementLabel || web.net.links.HadUnread(app.DB) {
+			return false
+		}
+	}
+	return s.loopback != "" && s.loopback == web.loopbackCounts()
+}
+
+// loopbackCounts returns a text that changes with each packet between the stack's parts, or none if the process is gone.
+func (p *process) loopbackCounts() string {
+	devices, _ := proc.Read(p.cell.Init.PID(), "net/dev")
+	_, counts, _ := strings.Cut(devices, " lo:")
+	counts, _, _ = strings.Cut(counts, "\n")
+	return counts
 }

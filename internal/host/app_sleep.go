@@ -88,6 +88,9 @@ func (a *appPart) afterWake(ctx context.Context, s *start, r *rebuild) {
 		a.bringUp()
 		return
 	}
+	if a.hasAskedNothing(s, r.proc) {
+		return
+	}
 	isOwed := func() bool { return a.in.serversOweAnswer(r.proc.net.links) }
 	_ = s.trace.time("queries", func() error { r.restored.AwaitAnswers(ctx, isOwed); return nil })
 }

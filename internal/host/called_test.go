@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,16 +55,18 @@ func TestTimersRunWhileRequestsWaitForTheCalledDatabase(t *testing.T) {
 	require.Equal(t, "undefined", s.eval("typeof kept.n"), "an app with dead connections gets no request")
 }
 
+const speakPostgres = `kept.ask = (db, kind, text) => new Promise(done => {
+	const head = Buffer.from(kind + "size");
+	head.writeInt32BE(text.length + 4, kind.length);
+	db.removeAllListeners("data").on("data", d => d.includes("Z\0\0\0\x05I") && done(db)).write(Buffer.concat([head, Buffer.from(text)]));
+});
+kept.connect = () => kept.ask(require("net").connect(5432, "127.0.0.1"), "", "\0\x03\0\0user\0app\0\0")`
+
 // A timer that fell due in the sleep asks the database, on a connection from before it or on a new one.
 func TestADueTimersQueriesEndBeforeTheFirstRequest(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	s.eval(`kept.ask = (db, kind, text) => new Promise(done => {
-			const head = Buffer.from(kind + "size");
-			head.writeInt32BE(text.length + 4, kind.length);
-			db.removeAllListeners("data").on("data", d => d.includes("Z\0\0\0\x05I") && done(db)).write(Buffer.concat([head, Buffer.from(text)]));
-		});
-		kept.connect = () => kept.ask(require("net").connect(5432, "127.0.0.1"), "", "\0\x03\0\0user\0app\0\0")`)
+	s.eval(speakPostgres)
 	for _, early := range []string{"null", "kept.connect()"} {
 		s.eval(`Promise.resolve(` + early + `).then(early => {
 			const offsets = () => require("fs").readFileSync("/proc/self/timens_offsets", "utf8"), before = offsets();
@@ -84,4 +87,22 @@ func TestADueTimersQueriesEndBeforeTheFirstRequest(t *testing.T) {
 		}
 		eventually(t, "the queries end", func() bool { return s.eval("kept.value") == "fresh" })
 	}
+}
+
+func TestAWakeLooksAtTheServersOnlyIfTheyMayOweAnAnswer(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(speakPostgres)
+	s.eval(`kept.connect().then(db => { kept.db = db })`)
+	wakeLooks := func() bool {
+		s.seal()
+		s.restart()
+		require.NoError(t, s.Ensure(s.context(), app.Web))
+		return slices.ContainsFunc(s.Part(app.Web).Phases, func(p Phase) bool { return p.Name == "queries" })
+	}
+	eventually(t, "a wake with an idle session does not", func() bool { return !wakeLooks() }) // the puppet's connections may be closing
+
+	s.eval(`void kept.ask(kept.db, "Q", "SELECT pg_sleep(600)\0")`)
+	eventually(t, "the statement runs", s.db.current().runsStatement)
+	require.True(t, wakeLooks(), "the sleep has cut a query off")
 }

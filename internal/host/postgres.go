@@ -98,6 +98,9 @@ func (d *postgresPart) flushAndFreeze(ctx context.Context, proc *process) error 
 
 func (d *postgresPart) tuneSave(proc *process, opts *capture.SaveOptions) {
 	opts.External = fdstate.DropDeleted(opts.External)
+	if !proc.runsStatement() {
+		opts.Label = noStatementLabel
+	}
 	opts.Keeping.Modules = postgresModules{d.in.host.kept, func() *process { return proc }}
 }
 

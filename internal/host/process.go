@@ -63,16 +63,17 @@ type process struct {
 	keysState
 	draftState
 
-	in       *Instance
-	net      *network
-	cell     *sandbox.Cell
-	output   *outputPipe
-	pager    *pager.Pager           // nil unless restored
-	unparked <-chan struct{}        // nil after a boot
-	modules  map[string]kept.Digest // by server: those that it sees in place of the installed
-	listener *link.Listener         // of a server
-	study    *study                 // nil unless booted
-	unguide  func()                 // recalls guideToScratch
+	in         *Instance
+	net        *network
+	cell       *sandbox.Cell
+	output     *outputPipe
+	pager      *pager.Pager           // nil unless restored
+	unparked   <-chan struct{}        // nil after a boot
+	imageLabel string                 // empty after a boot
+	modules    map[string]kept.Digest // by server: those that it sees in place of the installed
+	listener   *link.Listener         // of a server
+	study      *study                 // nil unless booted
+	unguide    func()                 // recalls guideToScratch
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	chores      sync.Map               // has the open connections from dialUnlessFrozen

@@ -26,11 +26,12 @@ var errSuperseded = errors.New("a newer release took its place")
 
 // start is one attempt to bring a part up. Everyone who asks meanwhile shares it.
 type start struct {
-	part   *part
-	sealed SealedPart
-	note   string // why it boots
-	trace  trace
-	called []app.Part // the servers that the app's image has connections to
+	part     *part
+	sealed   SealedPart
+	note     string // why it boots
+	trace    trace
+	called   []app.Part // the servers that the app's image has connections to
+	loopback string     // the stack's counts, from before the part resumed
 
 	heldKeys *os.File // see part
 

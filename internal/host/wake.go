@@ -134,8 +134,8 @@ func (r *rebuild) run(ctx context.Context, program program, sealed SealedPart) e
 	}
 	switch {
 	case err == nil:
-		r.proc.pager, r.proc.unparked = r.restored.Pager(), r.restored.Unparked()
-		r.proc.predatesProxy = mayPredateProxy(p.name, sealed) && !trustsProxy(r.proc.pager.Meta())
+		r.proc.pager, r.proc.unparked, r.proc.imageLabel = r.restored.Pager(), r.restored.Unparked(), r.restored.Label()
+		r.proc.predatesProxy = mayPredateProxy(p.name, sealed) && r.proc.imageLabel != trustsProxyLabel
 		return nil
 	case r.proc == nil && (errors.Is(err, stub.ErrGone) || errors.Is(err, unix.ESRCH)): // nothing else kills a new stub
 		return fmt.Errorf("%w: %w", err, unix.ENOMEM)
@@ -285,6 +285,9 @@ func (s *start) resume(ctx context.Context, r *rebuild, spent func() error) erro
 		return err
 	}
 	r.proc.shareListener(p.name)
+	if p.name == app.Web {
+		s.loopback = r.proc.loopbackCounts()
+	}
 	s.forgetImage()
 	failpoint.Hit("resume." + string(p.name))
 	r.proc.net.links.Release(p.name) // first, or the watcher could take a socket that the part has emptied for a hang-up

@@ -25,7 +25,8 @@ type Options struct {
 // Table holds the sockets of one stack's sleeping parts.
 type Table struct {
 	options Options
-	called  map[call]bool // as saved
+	called  map[call]bool     // as saved
+	unread  map[app.Part]bool // likewise
 
 	mu      sync.Mutex // guards all below
 	held    map[int]*socket
@@ -58,7 +59,7 @@ func Open(saved []byte, options Options) (*Table, error) {
 	}
 	t := &Table{
 		options: options, held: map[int]*socket{}, waiting: map[app.Part][]int{},
-		relays: map[*relay]bool{}, called: map[call]bool{},
+		relays: map[*relay]bool{}, called: map[call]bool{}, unread: map[app.Part]bool{},
 	}
 	if len(ends) == 0 {
 		return t, nil
@@ -81,6 +82,7 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 		t.held[fds[i]] = &socket{fd: fds[i], part: e.Part, token: e.Token, listening: e.Condition == listening}
 	}
 	for i, e := range ends {
+		t.unread[e.Part] = t.unread[e.Part] || len(e.Unread) > 0
 		switch e.Condition {
 		case paired:
 			t.held[fds[i]].wakesWith = ends[e.Peer].Part
@@ -103,6 +105,9 @@ func (t *Table) holdAll(ends []end, fds []int) error {
 
 // WasConnected reports whether the part's image has a connection to a port of the stack, be it one that has ended.
 func (t *Table) WasConnected(part app.Part, port int) bool { return t.called[call{part, uint16(port)}] }
+
+// HadUnread reports whether the part was saved before it had read all that it was sent.
+func (t *Table) HadUnread(part app.Part) bool { return t.unread[part] }
 
 // Holds reports whether the table has any socket of the part's.
 func (t *Table) Holds(part app.Part) bool {
