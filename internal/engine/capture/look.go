@@ -47,7 +47,7 @@ func onProcessorOf(tid int, do func(here *unix.CPUSet) error) error {
 		} else if here.IsSet(int(stat[proc.StatProcessor])) {
 			break
 		}
-		for _, processor := range []int{int(stat[proc.StatProcessor]), ownProcessor()} { // the node may have lost the first
+		for _, processor := range []int{int(stat[proc.StatProcessor]), urgent.Core()} { // the node may have lost the first
 			here.Zero()
 			here.Set(processor)
 			if unix.SchedSetaffinity(0, &here) == nil {
@@ -67,8 +67,8 @@ type look struct {
 	rest          rest        // only in a call that hides its time left
 	restarted     restarted
 	hasReadRest   bool
-	slips         []slip // of all threads so far
-	leftOneSeized bool   // likewise: without asking it to stop
+	slips         []urgent.Slip // of all threads so far
+	leftOneSeized bool          // likewise: without asking it to stop
 }
 
 // patience is longer with a thread that needs only a processor, and no peer.

@@ -1,17 +1,10 @@
 package capture
 
 import (
-	"golang.org/x/sys/unix"
-
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/urgent"
 )
-
-// slip is a hold that broke: the thread woke just as it was confined, and ran on one processor
-// for some microseconds. A task that it made meanwhile would keep that one for good.
-type slip struct {
-	held, own unix.CPUSet
-}
 
 func tasksUnder(init *stub.Init) map[int]bool {
 	tasks := map[int]bool{}
@@ -24,13 +17,13 @@ func tasksUnder(init *stub.Init) map[int]bool {
 	return tasks
 }
 
-// mendSlips gives such tasks their maker's own processors.
+// mendSlips is for the holds that broke: the thread woke just as it was confined, and ran on one processor
+// for some microseconds. A task that it made meanwhile would keep that one for good.
 func (s *stopper) mendSlips() {
 	for _, slip := range s.look.slips {
 		for tid := range tasksUnder(s.init) {
-			var has unix.CPUSet
-			if !s.tasksBefore[tid] && unix.SchedGetaffinity(tid, &has) == nil && has == slip.held {
-				_ = unix.SchedSetaffinity(tid, &slip.own) // fails only if it is dead
+			if !s.tasksBefore[tid] {
+				urgent.Release(tid, &slip.Held, &slip.Own)
 			}
 		}
 	}

@@ -2,16 +2,11 @@ package capture
 
 import (
 	"slices"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-func ownProcessor() int {
-	var processor uint32
-	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&processor)), 0, 0)
-	return int(processor)
-}
+	"tidewell/internal/engine/urgent"
+)
 
 // interruptIfUnmoved seizes the thread and asks it to stop, or gives EAGAIN if it is not where it was judged. Meanwhile it cannot run: it may use
 // only the caller's processor, as long as the caller stays on that. The calls that can wait for an exec are not raw, or Go's next collection would stop the node.
@@ -19,9 +14,9 @@ func (l *look) interruptIfUnmoved(here *unix.CPUSet) (errno unix.Errno) {
 	if !l.isUnmoved() { // to move a thread that runs elsewhere, the caller would sleep
 		return unix.EAGAIN
 	}
-	atFirst := countSwitches()
+	atFirst := urgent.Switches()
 	l.confine(here)
-	switches := countSwitches()
+	switches := urgent.Switches()
 	switch {
 	case !l.isUnmoved():
 		errno = unix.EAGAIN
@@ -32,8 +27,8 @@ func (l *look) interruptIfUnmoved(here *unix.CPUSet) (errno unix.Errno) {
 	if errno == 0 && !l.interruptIfStill(switches) {
 		errno = unix.EAGAIN
 	}
-	l.unconfine(here)
-	if slip := (slip{*here, l.processors}); countSwitches() != atFirst && !slices.Contains(l.slips, slip) {
+	urgent.Release(l.tid, here, &l.processors)
+	if slip := (urgent.Slip{Held: *here, Own: l.processors}); urgent.Switches() != atFirst && !slices.Contains(l.slips, slip) {
 		l.slips = append(l.slips, slip)
 	}
 	return errno
@@ -48,13 +43,13 @@ func (s *sight) isSame() bool {
 	return err == nil && string(s.buffer[:n]) == s.text
 }
 
-// Each of the next three makes two calls that must follow at once, and Go never preempts a nosplit function.
+// Each of the next two makes two calls that must follow at once, and Go never preempts a nosplit function.
 
 //go:nosplit
 //go:norace
 //go:noinline
 func (l *look) interruptIfStill(switches int64) bool {
-	if countSwitches() != switches {
+	if urgent.Switches() != switches {
 		return false
 	}
 	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_INTERRUPT, uintptr(l.tid), 0, 0, 0, 0) // poll notices a death
@@ -65,33 +60,6 @@ func (l *look) interruptIfStill(switches int64) bool {
 //go:norace
 //go:noinline
 func (l *look) confine(here *unix.CPUSet) {
-	l.affinity(unix.SYS_SCHED_GETAFFINITY, &l.processors)
-	l.affinity(unix.SYS_SCHED_SETAFFINITY, here)
-}
-
-//go:nosplit
-//go:norace
-//go:noinline
-func (l *look) unconfine(here *unix.CPUSet) {
-	var now unix.CPUSet
-	if l.affinity(unix.SYS_SCHED_GETAFFINITY, &now); now == *here { // else it has slipped away, and chosen others
-		l.affinity(unix.SYS_SCHED_SETAFFINITY, &l.processors)
-	}
-}
-
-//go:nosplit
-//go:norace
-func (l *look) affinity(call uintptr, processors *unix.CPUSet) {
-	_, _, _ = unix.RawSyscall(call, uintptr(l.tid), unsafe.Sizeof(*processors), uintptr(unsafe.Pointer(processors)))
-}
-
-// countSwitches returns how often the calling thread has left its processor.
-//
-//go:nosplit
-//go:norace
-//go:noinline
-func countSwitches() int64 {
-	var usage unix.Rusage
-	_, _, _ = unix.RawSyscall(unix.SYS_GETRUSAGE, unix.RUSAGE_THREAD, uintptr(unsafe.Pointer(&usage)), 0)
-	return usage.Nvcsw + usage.Nivcsw
+	urgent.Affinity(unix.SYS_SCHED_GETAFFINITY, l.tid, &l.processors)
+	urgent.Affinity(unix.SYS_SCHED_SETAFFINITY, l.tid, here)
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/urgent"
 )
 
 // rest is how long a thread has slept at least, which only the scheduler knows. The zero value says nothing.
@@ -23,7 +24,7 @@ func restOf(tid int) rest {
 	_, stat, err := proc.ThreadStat(tid)
 	ranStill, _ := readSchedule(tid) // a move to another processor clears it
 	now, _ := readSchedule(unix.Gettid())
-	if err != nil || ran == 0 || ran != ranStill || now < ran || int(stat[proc.StatProcessor]) != ownProcessor() {
+	if err != nil || ran == 0 || ran != ranStill || now < ran || int(stat[proc.StatProcessor]) != urgent.Core() {
 		return rest{}
 	}
 	const drift = 1000 // that clock is not steered, and can gain one part in so many

@@ -1,14 +1,20 @@
 package pager
 
 import (
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/engine/urgent"
 )
 
-// seatAfter so many messages in a row, the next are worth a move to the disk's core.
-const seatAfter = 8
+const (
+	// chainAfter so many faults in a row of one thread, the next are worth a move to the disk's core.
+	chainAfter = 4
+	// chainGapMillis without a message end a chain. That is past the kernel's next tick, so the wait sets no timer of the processor's.
+	chainGapMillis = 5
+)
 
-// serveChain serves the space's message. On a node with cores to spare it then stays with the space
-// for as long as the next one follows at once, and sleeps neither for that nor for the disk.
+// serveChain serves the space's message. On a node with cores to spare it does not sleep for the disk, and it stays with
+// a thread that faults again and again. The two then take turns on the disk's core, which never halts.
 func (s *space) serveChain(wk *worker) {
 	p := s.pager
 	var spinner *urgent.Spinner
@@ -17,35 +23,42 @@ func (s *space) serveChain(wk *worker) {
 		spinner = wk.thread.Spin()
 		defer spinner.End()
 	}
-	ctx := spinner.In(p.ctx)
-	for served := 1; ; served++ {
-		err := s.serve(ctx, wk.scratch)
-		if wk.endJob(p, err); err != nil || spinner == nil || p.ctx.Err() != nil || !p.quote().spins || p.server.laneFor(p) != wk.lane {
+	for ctx := spinner.In(p.ctx); ; {
+		err := s.serve(ctx, wk)
+		if wk.endJob(p, err); err != nil || spinner == nil || s.inRow.Load() < chainAfter ||
+			p.ctx.Err() != nil || !p.quote().spins || p.server.laneFor(p) != wk.lane {
 			return
 		}
-		if served == seatAfter {
-			spinner.Sit(p.quote().diskCore)
-		}
-		if !s.awaitMessage(wk.lane, spinner) {
+		if spinner.Sit(p.quote().diskCore); !s.awaitMessage(wk.lane) {
 			return
 		}
 		p.followedFaults.Add(1)
 	}
 }
 
-// awaitMessage reports whether one has come at once. The caller must then serve it, as no other worker is woken for it.
-func (s *space) awaitMessage(l *lane, spinner *urgent.Spinner) bool {
-	section := s.share()
-	fd := s.fd
-	if fd >= 0 {
+// noteFaulter counts the faults in a row of one thread.
+func (s *space) noteFaulter(tid int) {
+	if s.lastFaulter.Swap(int32(tid)) == int32(tid) {
+		s.inRow.Add(1)
+	} else {
+		s.inRow.Store(1)
+	}
+}
+
+// awaitMessage reports whether one has come soon. The caller must then serve it, as no other worker is woken for it.
+func (s *space) awaitMessage(l *lane) bool {
+	s.fdOpen.RLock()
+	ready := [1]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}
+	if s.fd >= 0 {
 		l.disarm(&s.watched)
 	}
-	if s.unshare(section); fd >= 0 && spinner.Await(int(fd)) { // if it has been closed meanwhile, serve finds that out
+	if s.fdOpen.RUnlock(); ready[0].Fd < 0 {
+		return false
+	}
+	_, err := unix.Poll(ready[:], chainGapMillis)             // if it has been closed meanwhile, serve finds that out
+	if ready[0].Revents == unix.POLLIN || err == unix.EINTR { //nolint:errorlint // it is an errno
 		return true
 	}
-	section = s.share()
-	err := s.arm()
-	s.unshare(section)
-	s.pager.fail(err)
+	s.pager.fail(s.arm())
 	return false
 }

@@ -12,14 +12,14 @@ import (
 const quoteLife = 10 * time.Millisecond
 
 // From spinPressure on, the processors are taken to be short.
-const spinPressure = 0.2
+const spinPressure = 0.5
 
 // quote is what a tree's faults need to know of the node. Finding that out takes the node's locks and
 // reads its files, so a fault makes do with the last one.
 type quote struct {
 	policy.Prices
 	memoryIsShort bool
-	spins         bool // waiting without sleeping gains, and takes no core that others want
+	spins         bool // waiting without sleeping takes no core that others want
 	diskCore      int  // see urgent.DiskCore
 	at            time.Time
 	outdated      atomic.Bool
@@ -39,6 +39,6 @@ func (p *Pager) askForQuote(diskCore int) {
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < spinPressure && prices.Fault < urgent.LongestRead, diskCore: diskCore, at: time.Now(),
+		spins: prices.Pressure < spinPressure, diskCore: diskCore, at: time.Now(),
 	})
 }

@@ -21,7 +21,7 @@ func canSpin() bool {
 	}) == nil
 }
 
-func TestAChainOfFaultsIsAwaitedWithoutSleepingUnlessProcessorsAreShort(t *testing.T) {
+func TestAChainOfFaultsKeepsItsWorkerUnlessProcessorsAreShort(t *testing.T) {
 	t.Parallel()
 	s := bootHeap(t)
 	s.Sleep()

@@ -22,7 +22,7 @@ func TestASpinnerReadsWhatIsThereOrLeavesTheReadToItsCaller(t *testing.T) {
 	into, err := unix.Mmap(-1, 0, 2*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Munmap(into)) }()
-	s := &Spinner{restedAt: time.Now().Add(time.Hour)}
+	s := new(Spinner)
 	ctx := s.In(t.Context())
 
 	for _, offset := range []int{2 * page, 0, page} {
@@ -34,9 +34,9 @@ func TestASpinnerReadsWhatIsThereOrLeavesTheReadToItsCaller(t *testing.T) {
 	require.False(t, ReadAt(t.Context(), file, into, 0), "nobody has leave to spin")
 	require.True(t, ReadAt(ctx, file, into, 0))
 
-	s.restedAt = time.Now().Add(-2 * restEvery)
-	require.False(t, ReadAt(ctx, file, into, 0), "it must rest")
-	s.restedAt = s.restedAt.Add(time.Hour)
+	s.slowLead = 2 * slowDisk
+	require.True(t, ReadAt(ctx, file, into, page), "it sleeps for a slow disk, and so learns if that has changed")
+	require.Equal(t, content[page:][:2*page], into)
 	require.NoError(t, file.Close())
 	require.False(t, ReadAt(ctx, file, into, 0))
 }
@@ -83,16 +83,19 @@ func TestOneSpinnerSitsAndGetsItsCoresBack(t *testing.T) {
 	require.False(t, seated.Load())
 }
 
-func TestASpinnerGivesUpOnAMessageThatDoesNotCome(t *testing.T) {
-	r, w, err := os.Pipe()
-	require.NoError(t, err)
-	defer r.Close()
-	defer w.Close()
+func TestASpinnerGivesUpOnASlowDiskButNotForStalls(t *testing.T) {
 	var s Spinner
-	require.False(t, s.Await(int(r.Fd())))
-	_, err = w.WriteString("!")
-	require.NoError(t, err)
-	require.True(t, s.Await(int(r.Fd())))
+	spinsAfter := func(reads ...time.Duration) bool {
+		for range 100 {
+			for _, took := range reads {
+				s.noteRead(took)
+			}
+		}
+		return s.slowLead < slowDisk
+	}
+	require.True(t, spinsAfter(longestRead/3, 20*time.Millisecond))
+	require.False(t, spinsAfter(2*longestRead))
+	require.True(t, spinsAfter(longestRead/3))
 }
 
 func TestADiskHasACoreOnlyIfOneTakesNearlyAllItsInterrupts(t *testing.T) {

@@ -15,19 +15,17 @@ import (
 // A virtual processor that has gone idle takes as long to wake as a read takes, and far longer on a busy host. So a
 // thread that serves a chain of faults keeps its own awake. See journal/design/chains-without-sleeping.md.
 const (
-	// LongestRead is how long a read is waited for without sleeping. A slower one gains little.
-	LongestRead = 300 * time.Microsecond
-	// longestGap is how long the next message is.
-	longestGap = 150 * time.Microsecond
-	// After restEvery it sleeps through one read, so that the kernel's threads that are bound to its core get their turn.
-	restEvery = 2 * time.Millisecond
+	// longestRead is how long a read is waited for without sleeping. A slower one gains little.
+	longestRead = 300 * time.Microsecond
+	// Once slow reads lead by slowDisk, none is waited for so. A busy host delays a few reads by much, and a slow disk all.
+	slowDisk = 16
 )
 
 // Spinner is one urgent thread's leave to wait without sleeping. A nil one never does.
 type Spinner struct {
 	ring     *ring
 	reading  atomic.Bool
-	restedAt time.Time
+	slowLead int          // of its last reads; at most twice slowDisk
 	cores    *unix.CPUSet // the thread's own, while it is seated
 }
 
@@ -56,7 +54,6 @@ func (t *Thread) Spin() (s *Spinner) {
 	}
 	select {
 	case s = <-spinners():
-		s.restedAt = time.Now()
 	default:
 	}
 	return s
@@ -64,7 +61,7 @@ func (t *Thread) Spin() (s *Spinner) {
 
 // Sit moves the thread to a core until End, unless it may not use that, or another Spinner sits. -1 is none.
 func (s *Spinner) Sit(core int) {
-	if s == nil || core < 0 || !seated.CompareAndSwap(false, true) {
+	if s == nil || s.cores != nil || core < 0 || !seated.CompareAndSwap(false, true) {
 		return
 	}
 	var all, one unix.CPUSet
@@ -91,16 +88,6 @@ func (s *Spinner) standUp() {
 	}
 }
 
-// Await reports whether the descriptor has become readable within a moment.
-func (s *Spinner) Await(fd int) bool {
-	ready := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
-	for began := time.Now(); ; {
-		if n, _, _ := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 0); n == 1 || time.Since(began) > longestGap {
-			return n == 1 && ready.Revents == unix.POLLIN
-		}
-	}
-}
-
 type spinnerKey struct{}
 
 // In returns a context in which ReadAt spins. It must not be used after End.
@@ -120,10 +107,6 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int) bool {
 	}
 	defer s.reading.Store(false)
 	began := time.Now()
-	if began.Sub(s.restedAt) > restEvery {
-		s.restedAt = began
-		return false
-	}
 	if s.ring == nil {
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&s.ring)), 0); errno != 0 {
 			return false
@@ -145,12 +128,21 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int) bool {
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, id, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
 		return false
 	}
-	for s.ring.head.Load() == s.ring.tail.Load() && time.Since(began) < LongestRead {
+	for s.slowLead < slowDisk && s.ring.head.Load() == s.ring.tail.Load() && time.Since(began) < longestRead {
 	}
 	var event struct{ _, _, result, _ int64 }
 	for {
 		if n, _, _ := unix.Syscall6(unix.SYS_IO_GETEVENTS, id, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0); n == 1 {
+			s.noteRead(time.Since(began))
 			return event.result == int64(len(into))
 		}
+	}
+}
+
+func (s *Spinner) noteRead(took time.Duration) {
+	if took > longestRead {
+		s.slowLead = min(s.slowLead+1, 2*slowDisk)
+	} else {
+		s.slowLead = max(s.slowLead-2, 0)
 	}
 }
