@@ -1,6 +1,6 @@
 # A chain of faults is served without sleeping
 
-Topic: Speed under load. Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts.
+Topic: Speed under load. Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; [escorts](one-core-for-a-chain.md) have replaced that for messages.
 
 ## The problem
 
@@ -105,4 +105,4 @@ The floor's read is the small program's best, and its other rows are estimates. 
 
 Two sorts of a large heap's extents took 3 to 5 ms each inside a fault. One now runs during the rebuild, and the other only for a tree with several processes. A guest kernel that polls before it halts (`cpuidle-haltpoll`) should spare the app's wake-up too; we could not try one.
 
-**Tests.** `TestAChainOfFaultsIsAwaitedWithoutSleepingUnlessProcessorsAreShort`, `TestLoadsBesideAProcessLeaveItHalfOfTheCores`, and those of `urgent/spinner_test.go`.
+**Tests.** `TestAChainOfFaultsKeepsItsWorkerUnlessProcessorsAreShort`, `TestLoadsBesideAProcessLeaveItHalfOfTheCores`, and those of `urgent/spinner_test.go`.

@@ -29,7 +29,7 @@ At any moment one or two of six machines had much, and it lasted from ten second
 | The same, with a spinner there | 64 | 99 | 128 |
 | No chain: 256 MB in large reads | 101 | 240 | 330 |
 
-Keeping all cores awake only asks more of a host that is short, and steal rose fourfold. Using fewer cores helps. But an app can see its affinity, and its children inherit it, so only [the pager's thread moves](chains-without-sleeping.md).
+Keeping all cores awake only asks more of a host that is short, and steal rose fourfold. Using fewer cores helps. But an app can see its affinity, and its children inherit it, so at first only [the pager's thread moved](chains-without-sleeping.md). [The app's now follows](one-core-for-a-chain.md).
 The product then ran on the same machines: six requests at once on new routes, to Node and Python with 1 GB.
 
 | p50, p90 in ms | Three machines with little steal | Three with a core or more |
