@@ -27,7 +27,7 @@ type session struct {
 	number   life.Task
 	cause    string
 	firstAsk *Ask                // which claimed
-	lastAsk  atomic.Pointer[Ask] // of the last visit to leave, health checks aside
+	lastAsk  atomic.Pointer[Ask] // of the last visit to leave, noise aside
 	// handedOver is that of the ask which claimed.
 	handedOver bool
 	// A node's claims on one revision have consecutive nonces, so that one withdrawal covers them all.
@@ -42,6 +42,7 @@ type session struct {
 	firing   sync.Mutex
 	wakes    sessionWakes
 	answered atomic.Bool                   // a pass is done
+	visited  atomic.Bool                   // one that was no noise is
 	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
 	yielder  atomic.Pointer[yielder]
 	drafting atomic.Bool
@@ -70,19 +71,25 @@ func (p *spell) end(cause error) {
 	*p = spell{}
 }
 
+func (m *Manager) newSession(id app.ID, bid epoch.Bid) *session {
+	s := &session{manager: m, done: make(chan struct{})}
+	ctx, cancel := context.WithCancelCause(m.ctx)
+	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, id, bid), cancel
+	return s
+}
+
 // openSession needs mu.
 func (r *resident) openSession(claim life.Claim) *session {
 	m, v := r.manager, r.visitors[claim.Visit]
-	s := &session{manager: m, resident: r, number: claim.Task, cause: v.ask.Cause, firstAsk: &v.ask, handedOver: v.ask.HandedOver, done: make(chan struct{})}
-	bid := epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)}
-	s.firstNonce, bid.Nonce = m.withdrawn.nextNonce(r.id, m.self, bid.Before.Revision)
-	ctx, cancel := context.WithCancelCause(m.ctx)
-	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, r.id, bid), cancel
+	s := m.sessionFor(r.id, epoch.Bid{Before: *v.claimsOn, Likely: epoch.LikelyParts(v.ask.Wake, *v.claimsOn)})
+	s.resident, s.number, s.cause, s.firstAsk, s.handedOver = r, claim.Task, v.ask.Cause, &v.ask, v.ask.HandedOver
+	s.firstNonce, s.Nonce = m.withdrawn.nextNonce(r.id, m.self, s.Before.Revision)
+	s.Began = time.Now()
 	v.session = s
 	m.background.Add(1)
 	m.countAwake(1)
 	s.run(claim.Task, s.claim)
-	context.AfterFunc(ctx, func() { s.end(context.Cause(ctx)) }) // if the manager has closed
+	context.AfterFunc(s.Context(), func() { s.end(context.Cause(s.Context())) }) // if the manager has closed
 	return s
 }
 

@@ -8,6 +8,10 @@ var presets = map[string]struct{ full, quick string }{
 		"stacks=5 idle=5m own-timer=true window=60s",
 		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 rounds=2 idle=3s window=9s follow=2s renew-within=20s",
 	},
+	"rolling": {
+		"stacks=5 idle=15s own-timer=true window=15s follow=5s renew-within=80s reboot=20s",
+		"heap-mb=64 db-mb=8 cache-mb=4 stacks=2 awake=2 registered=10 idle=3s window=6s follow=2s renew-within=30s reboot=2s",
+	},
 	"mixed-storm": {
 		"train=0 wakes=368 floor=1",
 		"stacks=3 heap-mb=512 db-mb=32 cache-mb=16 idle=0s window=4s follow=1s wakes=184",
@@ -36,6 +40,10 @@ var presets = map[string]struct{ full, quick string }{
 	"beside": {
 		"nodes=4 node-cores=6 runtimes=node stacks=6 heap-mb=512 db-mb=16 cache-mb=8 idle=0s rest=200ms wakes=240",
 		"wakes=48",
+	},
+	"noise": {
+		"stacks=12 heap-mb=128 db-mb=16 cache-mb=8 window=20m",
+		"stacks=3 heap-mb=16 db-mb=1 cache-mb=1 train=0 idle=0s follow=1s window=20s",
 	},
 	"far": {
 		"nodes=100 runtimes=node stacks=6 heap-mb=8 db-mb=1 cache-mb=1 train=1 rest=300ms wakes=72",
