@@ -3,7 +3,9 @@ package capture
 import (
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/proc"
+	"tidewell/internal/engine/urgent"
 )
 
 // mostHuddled threads are led about as fast on one core as the tracer can ask them to.
@@ -28,12 +30,13 @@ func newHuddle(saved *tree) huddle {
 }
 
 // gather keeps the calling thread, which must end afterwards, where it is, and brings those of the processes there.
-func (h huddle) gather(arrivals []*arrival) {
+func (h huddle) gather(arrivals []*arrival, served *pager.Pager) {
 	if h.own == nil {
 		return
 	}
+	defer served.PauseEscorts()() // or one core could be taken for a thread's own
 	var core unix.CPUSet
-	if core.Set(ownProcessor()); unix.SchedSetaffinity(0, &core) != nil {
+	if core.Set(urgent.Core()); unix.SchedSetaffinity(0, &core) != nil {
 		return
 	}
 	for _, a := range arrivals {
