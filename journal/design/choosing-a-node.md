@@ -77,14 +77,18 @@ So this is far harsher than the real run, and finds causes, not figures.
 
 None of this touches a claim. An offer only decides who tries, and the log still accepts one claim for a revision.
 
-One run of each, with light traffic. The older code met more real steal, 1.8 against 1.4, so it is no fair pair.
+Three alternating pairs followed, with light traffic, heaps of 32 to 128 MB, and next to no real steal. One survivor had two thirds of its core taken, and the other none.
+Before is the code of `a50c2ed5` and after that of `88d026da`, so other work on the wake lies between them too. No request failed in either.
 
-| | Before | After |
+| The longest wait in each run, s | Before | After |
 |---|---|---|
-| The silent node's two awake stacks: the longest wait | Over 30 s | 3.6 and 2.3 s |
-| Its two sleepers | 18 s, and over 30 | 5.7 and 6.1 s |
+| The silent node's two awake stacks | **11.3, 14.0,** 6.9 | 4.6, 5.8, 4.0 |
+| Its two sleepers | 5.0, 1.1, 3.2 | **5.2,** 0.7, 1.2 |
+| The stolen survivor's two sleepers | 3.4, 4.4, 1.0 | 4.3, 1.3, 4.9 |
 
-**Left.** Those sleepers ran on the calm node, but each of their commits waited for the stolen one: a claim took 1 s. That is the likely cause of the 2.9 s too, and no choice avoids it.
+An earlier pair met real steal of 1.8 and 1.4. The awake stacks took over 30 s before and 3.6 after, and the sleepers over 30 and 6.1.
+
+**Left.** The sleepers are not clearly better. With one holder silent there is no choice, and the other may be the stolen one. On the calm one each commit still waits for the stolen one: a claim took 1 s. Either would explain the 2.9 s.
 With four times the traffic the survivors were simply full, before these changes and after most of them: requests failed after 30 s, and in one run of the older code claims timed out for over a minute.
 
 **Tests.** `stolen_test.go` in `internal/lab/sim`, `TestStealIsNoReasonToBlameTheDiskAndRefuse`, `TestNoRequestWaitsForANodeThatIsListedAsDown` and `TestAnEntryConnectsToAnUnexpectedHomeDuringTheWake`.
