@@ -25,13 +25,16 @@ Five seconds after a machine's last wake, nothing waits. Drains, the directory's
 
 [Three runs](../runs/fleet-strict.md#the-rehearsals) on the same 12 machines, one for each build. Wakes that were lost with their entry are left out. The first also had larger pools of sandboxes.
 
-| | No turns | A turn a copy |
-|---|---|---|
-| Before the faults: p50, p90, ms | 244, 530 | 221, 648 |
-| After them | 490, 1,877 | 495, 1,999 |
-| During repair | 797, 2,893 | 767, 3,175 |
-| The median machine's cores in those phases, % | 46, 54, 80 | 49, 63, 80 |
-| Its network during repair, MB/s | 21 | 20 |
-| Until the last machine saw its apps repaired, s | 126, for 8,400 apps | 128, for 17,000 |
+| | No turns | A turn a copy | Turns by size |
+|---|---|---|---|
+| Before the faults: p50, p90, ms | 244, 530 | 221, 648 | 167, 338 |
+| After them | 490, 1,877 | 495, 1,999 | 332, 1,660 |
+| During repair | 797, 2,893 | 767, 3,175 | **380, 1,587** |
+| The median machine's cores in those phases, % | 46, 54, 80 | 49, 63, 80 | 46, 58, **60** |
+| Its network during repair, MB/s | 21 | 20 | 6 |
+| Until the last machine saw its apps repaired, s | 126, for 8,400 apps | 128, for 17,000 | 116, for about 8,000 |
+
+Repair's step in p50 fell from 1.6 times to 1.14, and in cores from 17 to 26 points to 2. **The hosts were calmer in the third run,** with a steal of at most 6% against 54, so compare within a column. Each is one run.
+The price: only 23 copies were made in repair's first 20 s, against 250, so stacks stay on two replicas for longer in a storm. The faults themselves still double the wait.
 
 **Tests.** `TestCopiesTakeTurnsBesideAnotherNodesWakesAndNeverStarve` and `TestACopyWaitsForItsTurnAtBothEnds`.

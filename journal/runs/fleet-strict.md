@@ -38,7 +38,7 @@ The default pool suits a machine's only node: twelve had 1,170 idle processes be
 
 Three runs on the same 12 machines, with 135 nodes and 675 stacks. One machine met each fault, so **a fifth of the stacks lost their home, against 6.5% in the whole fleet.**
 Their zone had six machines, or repair would have waited as for a zone's outage. One machine was two to three times slower than the rest, another lost up to 54% to its host, and a third had another processor.
-[Repair's turns](../design/repair-turns.md) has the storms with faults.
+[Repair's turns](../design/repair-turns.md) has the storms with faults. The third run, on calmer hosts and with half the apps, had a p50 of 181 and a p99 of about 690 in its even storm, and no miss.
 
 | | 1 | 2 |
 |---|---|---|
@@ -49,7 +49,7 @@ Their zone had six machines, or repair would have waited as for a zone's outage.
 | Lost with their entry, in the storm with faults | 17 | 20 |
 | The audit of each replica | 2,093 had every write, and 9 of 9 planted losses were found. It took 286 s | Not awaited |
 
-- **Wakes took twice as long as in the first large run,** also where steal was under 5%: p50 240 against 118. These machines have a core less. A profile of one machine's nodes was flat. The cause was not found.
+- **In the first two, wakes took twice as long as in the first large run,** also where steal was under 5%: p50 240 against 118. These machines have a core less. A profile of one machine's nodes was flat. The cause was not found.
 - Sleeps stayed warm while a node held their image or log for over a minute. Presumably those were copies to the slow machine, which was still saving its own stacks.
 - A node with five new awake stacks took 300 to 1,000 MB, and one machine had 1 GB left. Of one such heap, 40% was records of the log and 18% a volume's unwritten blocks.
 - The faults came 0.1 to 1.2 s after they were due. Of nine stacks whose sleep the pause broke off, eight answered their next request within 10 s. The ninth took 23 s; the driver's retry could then still enter at a silent machine.
