@@ -21,6 +21,7 @@ func (s *session) claim() error {
 	m := s.manager
 	ctx, cancel := context.WithTimeout(s.Context(), claimTimeout)
 	defer cancel()
+	m.dropHeadStart(s.ID)
 	if standby := m.Keeper.StandbyOf(s.ID, s.Before); standby != 0 && len(s.Likely) > 0 {
 		defer m.onceClaimOutpaced(ctx, s.Began, standby, cancel)()
 	}
@@ -58,13 +59,18 @@ func (s *session) endWithTenure() {
 func (s *session) setIdle() {
 	release, _ := s.State().Release()
 	idle := cmp.Or(max(release.Idle, 0), app.DefaultIdle)
-	s.resident.tell(life.IdleSet{Epoch: s.number, Idle: idle + idle/10240*time.Duration(s.Nonce%1024)})
+	s.resident.tell(life.IdleSet{Epoch: s.number, Idle: idle + idle/10240*time.Duration(s.Nonce%1024), AfterNoise: idleAfterNoise(idle)})
 }
 
 func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 	instance := s.Running()
 	if instance == nil {
 		return nil
+	}
+	if turn.Early {
+		if err := s.checkEarlySleep(instance); err != nil {
+			return err
+		}
 	}
 	if turn.UnlessBusy {
 		if reason := instance.Busy(ctx); reason != "" {
@@ -74,6 +80,9 @@ func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 	release, err := s.manager.Pace.Admit(ctx, pace.Background, string(s.ID))
 	if err == nil {
 		context.AfterFunc(ctx, release)
+	}
+	if s.manager.keepsImages.Load() { // the save stops the cache under the frozen app
+		s.resident.tell(life.Irrevocable{Epoch: s.number})
 	}
 	return err
 }
@@ -99,6 +108,7 @@ func (s *session) save(ctx context.Context, save life.Save) error {
 	} else if save.Unasked {
 		ctx = host.WithPatience(ctx)
 	}
+	s.OnlyNoise.Store(save.AfterNoise)
 	err := s.Save(ctx, save.Stop, save.Hurried)
 	if err != nil && (save.Unasked || save.Hurried) && ctx.Err() == nil {
 		s.manager.Logger.Warn("stack could not be saved", "stack", s.ID, "error", err)
@@ -119,7 +129,7 @@ func (s *session) tearDown(sealed bool) error {
 	s.TearDown(func() {
 		if endCopy(); sealed {
 			m.Keeper.AfterSeal(s.ID, state)
-			m.note(s.ID, func(n *notes) { n.expected = false })
+			m.note(s.ID, func(n *notes) { n.expected = false; s.noteSleep(n) })
 			return
 		}
 		if s.outcome = Unavailable(cause); !errors.Is(cause, ledger.ErrOutdated) {

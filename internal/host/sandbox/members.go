@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +24,9 @@ const clockTick = 10 * time.Millisecond
 
 // Member is a process of a cell. Its methods return zero once it has ended.
 type Member struct {
-	root *os.Root
-	pid  string
+	root  *os.Root
+	pid   string
+	sight *proc.Sight
 }
 
 // Members yields the cell's processes, the stub among them. Each is valid during its turn.
@@ -37,9 +37,15 @@ func (c *Cell) Members() iter.Seq[Member] {
 			return // the cell has ended
 		}
 		defer root.Close()
-		entries, _ := fs.ReadDir(root.FS(), ".")
-		for _, entry := range entries {
-			if _, err := strconv.Atoi(entry.Name()); err == nil && !yield(Member{root, entry.Name()}) {
+		dir, err := root.Open(".")
+		if err != nil {
+			return
+		}
+		defer dir.Close()
+		names, _ := dir.Readdirnames(-1) // within a root, ReadDir would stat each of the kernel's files
+		sight := proc.SightOf(c.Init.PID())
+		for _, name := range names {
+			if _, err := strconv.Atoi(name); err == nil && !yield(Member{root, name, sight}) {
 				return
 			}
 		}
@@ -89,7 +95,7 @@ func (c *Cell) MainIsWaiting() bool {
 		return false
 	}
 	defer root.Close()
-	return strings.Contains(Member{root, strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
+	return strings.Contains(Member{root: root, pid: strconv.Itoa(c.Init.MainPID())}.read("status"), "\nState:\tS")
 }
 
 // MapsAny reports whether the process maps a file whose name, as /proc shows it, matches. One whose list cannot be read may.
@@ -104,7 +110,7 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 	defer file.Close()
 	lines := bufio.NewScanner(file)
 	for lines.Scan() {
-		if at := bytes.IndexByte(lines.Bytes(), '/'); at >= 0 && matches(string(lines.Bytes()[at:])) {
+		if name := m.sight.NameIn(lines.Text()); name != "" && matches(name) {
 			return true
 		}
 	}
