@@ -32,7 +32,7 @@ Five seconds after a machine's last wake, nothing waits. Drains, the directory's
 | During repair | 797, 2,893 | 767, 3,175 | **380, 1,587** |
 | The median machine's cores in those phases, % | 46, 54, 80 | 49, 63, 80 | 46, 58, **60** |
 | Its network during repair, MB/s | 21 | 20 | 6 |
-| Until the last machine saw its apps repaired, s | 126, for 8,400 apps | 128, for 17,000 | 116, for about 8,000 |
+| Until the last machine saw its apps repaired, s | 126, for 8,400 apps | 128, for 17,000 | 117, for 8,600 |
 
 Repair's step in p50 fell from 1.6 times to 1.14, and in cores from 17 to 26 points to 2. **The hosts were calmer in the third run,** with a steal of at most 6% against 54, so compare within a column. Each is one run.
 The price: only 23 copies were made in repair's first 20 s, against 250, so stacks stay on two replicas for longer in a storm. The faults themselves still double the wait.
