@@ -28,13 +28,15 @@ import (
 type Epoch struct {
 	Bid
 	ID    app.ID
-	Began time.Time
+	Began time.Time // like the nonce, it is set just before Claim
 	// Pool has the kept connections to the app.
 	Pool *upstream.Pool
 	// Unwell says that the app failed its last health check.
 	Unwell atomic.Bool
 	// WakeBytes were faulted in before the first answer.
 	WakeBytes atomic.Int64
+	// OnlyNoise says that no visitor has come, so that the save is to keep what earlier wakes have shown.
+	OnlyNoise atomic.Bool
 	// Meter counts what the epoch costs.
 	Meter usage.Meter
 
@@ -42,6 +44,9 @@ type Epoch struct {
 	ctx    context.Context
 	mounts map[app.Part]*lazyMount // the map itself never changes
 	draft  draft
+
+	wanted  atomic.Bool // Claim has begun
+	opening sync.Mutex  // guards log until then
 
 	// The fields of this block are set before claimed is closed.
 	claimed   chan struct{}
@@ -52,6 +57,7 @@ type Epoch struct {
 
 	calledOut  atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
 	stopping   atomic.Bool // the save that is under way stops the parts
+	forReboot  atomic.Bool // the latest save is to keep the cache's keys
 	sparing    atomic.Bool // see sparesKeys
 	pointIsDue atomic.Bool // followWrites runs
 
@@ -72,7 +78,7 @@ type Epoch struct {
 // New returns an epoch that is yet to be claimed, and that lasts until ctx ends.
 func New(ctx context.Context, node Node, id app.ID, bid Bid) *Epoch {
 	e := &Epoch{
-		Bid: bid, ID: id, Began: time.Now(), node: node, ctx: ctx, claimed: make(chan struct{}),
+		Bid: bid, ID: id, node: node, ctx: ctx, claimed: make(chan struct{}),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}, app.Cache: {quotaBytes: service.RedisVolumeBytes}},
 	}
 	e.Unwell.Store(bid.Before.Unwell)
@@ -92,16 +98,17 @@ func (e *Epoch) Log() *group.Handle { return e.log }
 // State returns what the stack's log holds.
 func (e *Epoch) State() ledger.State { return e.tenure.Machine().State() }
 
-// Claim commits the activation while the likely parts are rebuilt. Nothing of them runs until spend lets it.
-func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (err error) {
-	defer func() {
-		e.claimErr, e.claimTook = err, time.Since(e.Began)
-		close(e.claimed)
-	}()
+// Prepare begins to rebuild the likely parts, and loads the log. It spends nothing, so it may come before anything has asked for the stack.
+func (e *Epoch) Prepare(ctx context.Context, groups *group.Host) (err error) {
 	if release, _ := e.Before.Release(); len(e.Likely) > 0 {
 		if _, err := e.InstanceFor(ctx, release, slices.Contains(e.Likely, app.Web)); err != nil {
 			return err
 		}
+	}
+	e.opening.Lock()
+	defer e.opening.Unlock()
+	if e.log != nil || e.ctx.Err() != nil {
+		return context.Cause(e.ctx)
 	}
 	if e.log, err = groups.Open(directory.GroupID(e.ID)); err != nil {
 		return err
@@ -112,6 +119,19 @@ func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (er
 				store.Warm()
 			}
 		}()
+	}
+	return nil
+}
+
+// Claim commits the activation while the likely parts are rebuilt. Nothing of them runs until spend lets it.
+func (e *Epoch) Claim(ctx context.Context, groups *group.Host, self peer.ID) (err error) {
+	defer func() {
+		e.claimErr, e.claimTook = err, time.Since(e.Began)
+		close(e.claimed)
+	}()
+	e.wanted.Store(true)
+	if err := e.Prepare(ctx, groups); err != nil {
+		return err
 	}
 	failpoint.Hit("wake.claiming")
 	if e.Before.Owner != 0 && e.Before.Owner != self {
@@ -156,6 +176,8 @@ func (e *Epoch) TearDown(afterKill func()) {
 		instance.Kill()
 	}
 	afterKill()
+	e.opening.Lock()
+	defer e.opening.Unlock()
 	if e.log != nil {
 		e.log.Close()
 	}
