@@ -95,12 +95,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
-| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. |
+| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages. |
 | Speed under load | [choosing-a-node](design/choosing-a-node.md) | A wake goes to a holder with a quarter less steal, a takeover boots on the calmer survivor, and steal is not blamed on the disk. In a model that cuts late wakes by a fifth; no choice between two holders reaches the target. Stands: yes. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | A stack's processes are rebuilt from the TLS hello on, and only the claim waits for the request. Stands: yes. |
 | Speed under load | [node-and-tenants](design/node-and-tenants.md) | Where a small storm's processor time goes. Neither a heavier node nor later saves showed a gain, and both were left out. Stands: yes. |
+| Speed under load | [one-core-for-a-chain](design/one-core-for-a-chain.md) | A thread that is woken on a halted virtual processor waits for the host at every fault. It is now woken where its page was copied, which takes a third off a page load on a busy host, and little on a calm one. |
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
