@@ -1,13 +1,48 @@
 package app
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // SleepAnywayAdvice ends each reason to stay awake that Release.SleepAnyway overrules.
 const SleepAnywayAdvice = "deploy with --sleep-anyway to let it sleep, and that work wait"
 
-// StaysAwake reports whether the app must run all the time, for work that the node cannot foresee. A fork begins with schedules off.
-func (r Release) StaysAwake() bool {
+// Those of a release's Schedulers whose jobs the node can read.
+const (
+	PGBoss = "pg-boss"
+)
+
+// StoreOf returns the part in which the node reads a library's jobs, or "".
+func StoreOf(library string) Part {
+	if library == PGBoss {
+		return DB
+	}
+	return ""
+}
+
+func (r Release) isRead(library string) bool {
+	return StoreOf(library) == DB
+}
+
+// ReadQueues returns the schedulers that let the app sleep while the node can tell when their jobs are due.
+func (r Release) ReadQueues() []string {
+	return slices.DeleteFunc(slices.Clone(r.Schedulers), func(library string) bool { return !r.isRead(library) || r.IsOff(Scheduling) })
+}
+
+// UnreadSchedulers returns those whose work the node can never foresee.
+func (r Release) UnreadSchedulers() []string {
+	return slices.DeleteFunc(slices.Clone(r.Schedulers), r.isRead)
+}
+
+// HasTimedWork reports whether a library has work that must not wait for a request. A fork begins with schedules off.
+func (r Release) HasTimedWork() bool {
 	return len(r.Schedulers) > 0 && !r.SleepAnyway && !r.IsOff(Scheduling)
+}
+
+// StaysAwake reports whether the app must run all the time, for work that the node can never foresee.
+func (r Release) StaysAwake() bool {
+	return r.HasTimedWork() && len(r.UnreadSchedulers()) > 0
 }
 
 // WhyAwake explains StaysAwake, or returns "".
@@ -15,8 +50,8 @@ func (r Release) WhyAwake() string {
 	if !r.StaysAwake() {
 		return ""
 	}
-	return "it depends on " + strings.Join(r.Schedulers, " and ") + ", whose work would not run in a sleep: " + SleepAnywayAdvice
+	return "it depends on " + strings.Join(r.UnreadSchedulers(), " and ") + ", whose work would not run in a sleep: " + SleepAnywayAdvice
 }
 
 // RunsUnasked reports whether the app must boot again without waiting for a request.
-func (r Release) RunsUnasked() bool { return len(r.Workers) > 0 || r.StaysAwake() }
+func (r Release) RunsUnasked() bool { return len(r.Workers) > 0 || r.HasTimedWork() }

@@ -63,7 +63,7 @@ type Release struct {
 	// History is how long points are kept: zero for the default, or NoHistory.
 	History time.Duration `cbor:"120,keyasint,omitempty" json:"history_ns,omitempty" level:"5"`
 
-	// Schedulers are the libraries for timed work that its manifests name, and that keep it awake.
+	// Schedulers are the libraries for timed work that its manifests name, and that keep it awake unless the node reads their jobs.
 	Schedulers []string `cbor:"230,keyasint,omitempty" json:"schedulers,omitempty" level:"7,optional"`
 	// SleepAnyway lets it sleep through work that the node cannot foresee. It is off because that work is then late or skipped.
 	// Turn it on if the work may wait, or the app asks for its own wakes: see journal/design/timed-work.md.

@@ -29,6 +29,7 @@ type appPart struct {
 	// workersBegan is when a boot's workers were let start, which may be long after it was ready.
 	workersBegan time.Time
 	wishes       wishes // as NextWake last found them
+	lastLook     lastLook
 }
 
 func (a *appPart) init(in *Instance) *part {

@@ -16,7 +16,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/damage"
-	"tidewell/internal/host/queues"
 	"tidewell/internal/host/sandbox"
 )
 
@@ -37,6 +36,7 @@ const (
 type agenda struct {
 	held, job string      // why it must stay awake
 	wakes     []time.Time // when it must be awake
+	read      []app.Part  // the parts whose queues were read
 
 	wishes
 	wishesRead bool
@@ -49,40 +49,6 @@ func (a *appPart) agenda(ctx context.Context, running map[app.Part]*process) (fo
 		a.in.mu.Lock()
 		found.job = cmp.Or(a.in.release.WhyAwake(), found.job)
 		a.in.mu.Unlock()
-	}
-	return found
-}
-
-func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process) (found agenda) {
-	a.in.mu.Lock()
-	workers, since := len(a.in.release.Workers), a.status.Ready
-	sleepsAnyway := a.in.release.SleepAnyway
-	zone := cmp.Or(a.in.release.Env["TZ"], a.in.release.ImageEnv["TZ"])
-	if began := a.workersBegan; began.After(since) {
-		since = began
-	}
-	a.in.mu.Unlock()
-	if workers == 0 || running[app.Cache] == nil && running[app.Web] == nil {
-		return found
-	}
-	takers := queues.Workers{Count: workers, Since: since, Zone: zone, PortOwners: func() map[int][]int { return nil }}
-	web := running[app.Web]
-	if web != nil {
-		takers.PortOwners = web.cell.PortOwners
-	}
-	outlook, err := a.in.cache.readQueues(ctx, takers)
-	if found.job = outlook.Running; err != nil { // what was not read may be a job
-		found.job = "the job queues could not be read in full: " + err.Error()
-	}
-	unfinished := slices.DeleteFunc(a.in.Workers(), func(w app.WorkerStatus) bool { return w.State == "finished" })
-	if len(unfinished) > 0 && (web == nil || web.workersWith(outlook.Takers) < len(unfinished)) {
-		outlook.Unforeseen = "the node cannot tell when a worker's jobs are due"
-	}
-	if outlook.Unforeseen != "" && len(unfinished) > 0 && !sleepsAnyway {
-		found.job = cmp.Or(found.job, outlook.Unforeseen+": "+app.SleepAnywayAdvice)
-	}
-	if !outlook.Next.IsZero() {
-		found.wakes = append(found.wakes, outlook.Next)
 	}
 	return found
 }
@@ -171,15 +137,20 @@ func (a agenda) busy() string {
 // answer for the last sleep, or zero. That stands until the app has taken it back or has been awake for it.
 func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	web := in.Parts()[app.Web] // first, as the wishes of an app that comes up later are not read
+	began := time.Now()
 	a, soon := in.web.agenda(ctx, in.running()), time.Now().Add(shortestSleep)
 	in.mu.Lock()
 	in.web.wishes = a.wishes
-	runsUnasked, staysAwake := in.release.RunsUnasked(), in.release.StaysAwake()
+	in.web.lastLook = lastLook{}
+	if a.job == "" && !in.release.SleepAnyway {
+		in.web.lastLook = lastLook{read: a.read, patience: time.Second + 2*time.Since(began)}
+	}
+	runsUnasked, unseen := in.release.RunsUnasked(), in.release.StaysAwake() || in.release.HasTimedWork() && web.State != app.Awake
 	in.mu.Unlock()
 	if a.job != "" || a.held != "" { // only a sleep on order comes here, or one that waited long for its turn
 		a.wakes = append(a.wakes, soon)
 	}
-	if staysAwake && !web.Ready.IsZero() { // it has just crashed, if it does not run
+	if unseen && !web.Ready.IsZero() { // it has just crashed, if it does not run
 		a.wakes = append(a.wakes, soon)
 	}
 	if !earlier.IsZero() && in.web.wakeStands(earlier, web, a.wishesRead) {

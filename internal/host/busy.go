@@ -49,12 +49,12 @@ func (in *Instance) Busy(ctx context.Context) string {
 		}
 	}
 	in.mu.Lock()
-	cpus, hasWorkers := in.release.Limits.CPUs, len(in.release.Workers) > 0
+	cpus, hasJobs := in.release.Limits.CPUs, in.release.RunsUnasked()
 	in.mu.Unlock()
 	if reason := cmp.Or(judge(samples, cpus), busyInTransfer(running)); reason != "" {
 		return reason
 	}
-	if reason := in.web.agenda(ctx, running).busy(); reason != "" || !hasWorkers {
+	if reason := in.web.agenda(ctx, running).busy(); reason != "" || !hasJobs {
 		return reason
 	}
 	wait.For(ctx, secondLook) // if ctx has ended, the read fails and says so

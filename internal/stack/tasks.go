@@ -62,6 +62,9 @@ func (s *session) setIdle() {
 	s.resident.tell(life.IdleSet{Epoch: s.number, Idle: idle + idle/10240*time.Duration(s.Nonce%1024), AfterNoise: idleAfterNoise(idle)})
 }
 
+// staleLook is a wait for the turn in which a job may have begun. A stack is busy if one is due in 10 s.
+const staleLook = 8 * time.Second
+
 func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 	instance := s.Running()
 	if instance == nil {
@@ -77,8 +80,15 @@ func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 			return life.Busy(reason)
 		}
 	}
+	looked := time.Now()
 	release, err := s.manager.Pace.Admit(ctx, pace.Background, string(s.ID))
 	if err == nil {
+		if current, _ := s.State().Release(); turn.UnlessBusy && current.RunsUnasked() && time.Since(looked) > staleLook {
+			if reason := instance.Busy(ctx); reason != "" {
+				release()
+				return life.Busy(reason)
+			}
+		}
 		context.AfterFunc(ctx, release)
 	}
 	if s.manager.keepsImages.Load() { // the save stops the cache under the frozen app

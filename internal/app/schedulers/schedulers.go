@@ -21,7 +21,7 @@ var foreignFolders = strings.Fields("node_modules bower_components vendor site-p
 type ecosystem struct {
 	manifests []string // patterns
 	parse     func(name, text string) (dependencies []string)
-	// libraries are schedulers, and queues that the node does not read.
+	// libraries are schedulers, and queues that keep an app awake unless they are among its app.Release.ReadQueues.
 	libraries string
 	// readQueues get their wakes, but only in an app that has workers.
 	readQueues string

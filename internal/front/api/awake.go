@@ -37,14 +37,17 @@ func (a *API) findSchedulers(ctx context.Context, id app.ID, r app.Release) ([]s
 // explainAwake tells the user what keeps the recorded release r from sleeping, or what it skips in a sleep.
 func explainAwake(planned, r app.Release, out io.Writer) {
 	switch {
-	case planned.StaysAwake() && !r.StaysAwake():
-		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` keeps it awake.\n", planned.Schedulers[0])
+	case planned.HasTimedWork() && !r.HasTimedWork():
+		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` has it run on time.\n", planned.Schedulers[0])
 	case r.StaysAwake():
 		fmt.Fprintf(out, "The app stays awake, since %s.\n", r.WhyAwake())
 	case r.SleepAnyway: // perhaps since an earlier deploy
 		fmt.Fprintf(out, "Since sleep_anyway is on, the timed work of %s is late or skipped while the app sleeps. It stays on until a deploy with --sleep-anyway=false.\n",
-			cmp.Or(strings.Join(r.Schedulers, " and "), "any scheduler, or any worker but Sidekiq's and BullMQ's,"))
+			cmp.Or(strings.Join(r.UnreadSchedulers(), " and "), "any scheduler, or any worker whose queue the node cannot read,"))
+	case r.HasTimedWork():
+		fmt.Fprintf(out, "The app sleeps between the jobs of %s, and is woken for them. Its bare timers do not run in a sleep. `tidewell status` says what keeps it awake.\n",
+			strings.Join(r.Schedulers, " and "))
 	case len(r.Workers) > 0:
-		fmt.Fprintf(out, "The app stays awake for any worker but Sidekiq's and BullMQ's, since the node cannot tell when its work is due: %s.\n", app.SleepAnywayAdvice)
+		fmt.Fprintf(out, "The app stays awake for any worker whose queue the node cannot read, since it cannot tell when its work is due: %s.\n", app.SleepAnywayAdvice)
 	}
 }

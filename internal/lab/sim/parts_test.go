@@ -270,6 +270,8 @@ func (*instance) Attend(string) func()                                      { re
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }
 
+func (i *instance) LateWake() time.Time                           { return time.Time{} }
+func (i *instance) WakeForQueues(app.Part)                        {}
 func (i *instance) NextWake(context.Context, time.Time) time.Time { return i.runner.images.wakeAt }
 func (*instance) Workers() []app.WorkerStatus                     { return nil }
 func (*instance) Logf(string, ...any)                             {}

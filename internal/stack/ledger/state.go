@@ -137,7 +137,7 @@ func (s State) CacheMustChange() bool {
 func (s State) MayHaveUnseenJobs() bool {
 	release, _ := s.Release()
 	isDurable := s.DurableCache || s.Level >= format.Five && release.WantsDurableCache() && !release.Untried // or is about to be, as in a fork
-	return s.Open && !s.Unstarted && (isDurable && len(release.Workers) > 0 || release.StaysAwake())
+	return s.Open && !s.Unstarted && (isDurable && len(release.Workers) > 0 || release.HasTimedWork())
 }
 
 // Holds reports whether the owner of epoch may still write and answer.

@@ -8,6 +8,9 @@ import (
 	"tidewell/internal/stack/ledger"
 )
 
+// alarmDelay is how long the other replicas leave a wake to the home. It counts against a job's 5 s if that has died.
+const alarmDelay = 500 * time.Millisecond
+
 // alarm stays after it has rung, so that hearing of its time again wakes nothing.
 type alarm struct {
 	wakeUnix int64
@@ -30,7 +33,7 @@ func (s *Scheduler) SetAlarm(id app.ID, wakeUnix int64) {
 	due := time.Unix(wakeUnix, 0)
 	s.alarms[id] = alarm{wakeUnix, time.AfterFunc(time.Until(due), func() {
 		// An open epoch proves nothing: its owner may have died. To wake a stack twice does no harm.
-		s.persist(s.node, id, due, func(state ledger.State) bool { return state.WakeUnix != wakeUnix }, func(ctx context.Context) error {
+		s.persist(s.node, id, due, alarmDelay, func(state ledger.State) bool { return state.WakeUnix != wakeUnix }, func(ctx context.Context) error {
 			return s.wake(ctx, id)
 		})
 	})}

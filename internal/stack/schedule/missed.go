@@ -53,7 +53,7 @@ func (s *Scheduler) catchUp(id app.ID, schedules []app.Schedule) (done bool) {
 		if !known.MayHaveMissed(due) {
 			continue
 		}
-		s.persist(ctx, id, due, func(state ledger.State) bool { return state.Suspended != 0 || !state.MayHaveMissed(due) }, func(ctx context.Context) error {
+		s.persist(ctx, id, due, backupDelay, func(state ledger.State) bool { return state.Suspended != 0 || !state.MayHaveMissed(due) }, func(ctx context.Context) error {
 			if state, err := s.stacks.Confirmed(ctx, id); err != nil || !state.Missed(due) { // so as not to wake it for nothing
 				return err
 			}

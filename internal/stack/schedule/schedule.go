@@ -121,7 +121,7 @@ func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	s.persist(ctx, id, due, func(state ledger.State) bool {
+	s.persist(ctx, id, due, backupDelay, func(state ledger.State) bool {
 		return state.Suspended != 0 || slices.Contains(state.FiredUnix, due.Unix())
 	}, func(ctx context.Context) error {
 		return s.fireAtHome(ctx, firing{ID: id, DueUnix: due.Unix()})
@@ -139,9 +139,8 @@ func (s *Scheduler) fireAtHome(ctx context.Context, f firing) error {
 	return err
 }
 
-// persist tries, in this replica's turn, until it succeeds or the stack's state says that there is no need.
-func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, needless func(ledger.State) bool, try func(context.Context) error) {
-	delay := backupDelay
+// persist tries, in this replica's turn, until it succeeds or the stack's state says that there is no need. The home has no delay.
+func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, delay time.Duration, needless func(ledger.State) bool, try func(context.Context) error) {
 	if state, _ := s.stacks.Peek(id); state.Owner == s.stacks.Peers.Self() {
 		delay = 0
 	}
