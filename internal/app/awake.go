@@ -11,18 +11,23 @@ const SleepAnywayAdvice = "deploy with --sleep-anyway to let it sleep, and that 
 // Those of a release's Schedulers whose jobs the node can read.
 const (
 	PGBoss = "pg-boss"
+	RQ     = "rq"
 )
 
 // StoreOf returns the part in which the node reads a library's jobs, or "".
 func StoreOf(library string) Part {
-	if library == PGBoss {
+	switch library {
+	case PGBoss:
 		return DB
+	case RQ:
+		return Cache
 	}
 	return ""
 }
 
+// isRead goes by the workers for the cache, which without them is neither read nor durable.
 func (r Release) isRead(library string) bool {
-	return StoreOf(library) == DB
+	return StoreOf(library) == DB || StoreOf(library) == Cache && len(r.Workers) > 0
 }
 
 // ReadQueues returns the schedulers that let the app sleep while the node can tell when their jobs are due.

@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/queues"
 )
 
 // The app runs on between NextWake's look at its queues and its freeze, and may add a job. So they are asked once more while it is frozen.
@@ -13,6 +15,7 @@ import (
 // lastLook is what NextWake saw, if it saw no work in hand.
 type lastLook struct {
 	read     []app.Part    // the parts with queues
+	pushes   int64         // as in queues.Outlook
 	patience time.Duration // for the next look
 	late     time.Time     // when the work that the next look has found is due
 }
@@ -31,15 +34,22 @@ func (a *appPart) looksAgainAt(part app.Part) bool {
 }
 
 // lookAgain is for a server that still runs beside the frozen app.
-func (a *appPart) lookAgain(ctx context.Context, db *process) {
+func (a *appPart) lookAgain(ctx context.Context, part app.Part, server *process) {
 	a.in.mu.Lock()
 	look := a.lastLook
 	a.in.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, look.patience)
 	defer cancel()
-	outlook := db.readPGBoss(ctx, unknownOwners)
-	due, atOnce := outlook.Next, time.Now().Add(time.Second)
-	if outlook.Running != "" || outlook.Unforeseen != "" || !due.IsZero() && due.Before(atOnce) {
+	var due time.Time
+	var inDoubt bool
+	if part == app.DB {
+		outlook := server.readPGBoss(ctx, unknownOwners)
+		due, inDoubt = outlook.Next, outlook.Running != "" || outlook.Unforeseen != ""
+	} else {
+		pushes, err := queues.CountPushes(ctx, a.in.cache.access(func(ctx context.Context) (net.Conn, error) { return server.net.box.Probe(ctx, server.Port) }))
+		inDoubt = err != nil || pushes != look.pushes
+	}
+	if atOnce := time.Now().Add(time.Second); inDoubt || !due.IsZero() && due.Before(atOnce) {
 		due = atOnce
 	}
 	a.in.mu.Lock()

@@ -22,9 +22,10 @@ func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process)
 	}
 	a.in.mu.Unlock()
 	web := running[app.Web]
-	takers := queues.Workers{Count: len(release.Workers), Since: since, Zone: cmp.Or(release.Env["TZ"], release.ImageEnv["TZ"]), PortOwners: unknownOwners}
+	takers := queues.Workers{Count: len(release.Workers), Since: since, Zone: cmp.Or(release.Env["TZ"], release.ImageEnv["TZ"]),
+		PortOwners: unknownOwners, Titles: func() []string { return nil }}
 	if web != nil {
-		takers.PortOwners = web.cell.PortOwners
+		takers.PortOwners, takers.Titles = web.cell.PortOwners, web.titles
 	}
 	var cached, stored queues.Outlook
 	var unread string
@@ -33,7 +34,9 @@ func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process)
 		if cached, err = a.in.cache.readQueues(ctx, takers); err != nil { // what was not read may be a job
 			unread = "the job queues could not be read in full: " + err.Error()
 		}
-		found.read = append(found.read, app.Cache)
+		if found.pushes = cached.Pushes; len(cached.Seen) > 0 {
+			found.read = append(found.read, app.Cache)
+		}
 	}
 	if db := running[app.DB]; db != nil && web != nil && slices.Contains(release.ReadQueues(), app.PGBoss) {
 		stored = db.readPGBoss(ctx, takers.PortOwners)
@@ -47,6 +50,10 @@ func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process)
 	}
 	if web == nil || release.SleepAnyway {
 		return found
+	}
+	// RQ's worker may take a long sleep for a silent Redis, and leave with status 0.
+	if slices.Contains(cached.Seen, app.RQ) && slices.ContainsFunc(a.in.Workers(), web.mayYetFinish) {
+		found.job = cmp.Or(found.job, "its workers have only just started")
 	}
 	if reason := a.unforeseen(web, release, cached, stored); reason != "" {
 		found.job = cmp.Or(found.job, reason+": "+app.SleepAnywayAdvice)
@@ -69,7 +76,7 @@ func (a *appPart) unforeseen(web *process, release app.Release, cached, stored q
 	}
 	if len(unfinished) > 0 && web.workersWith(takers) < len(unfinished) {
 		return "the node cannot tell when a worker's jobs are due"
-	} else if len(unfinished) > 0 && cached.Unforeseen != "" {
+	} else if (len(unfinished) > 0 || len(cached.Seen) > 0) && cached.Unforeseen != "" {
 		return cached.Unforeseen
 	}
 	for _, queue := range release.ReadQueues() {

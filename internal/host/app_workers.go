@@ -54,6 +54,26 @@ func (in *Instance) Workers() (workers []app.WorkerStatus) {
 	return workers
 }
 
+// mayYetFinish reports whether a worker would not be started again if it left now with status 0.
+func (p *process) mayYetFinish(worker app.WorkerStatus) bool {
+	scratch, err := p.cell.OpenDir(sandbox.TempDir)
+	if err != nil {
+		return false // it has just ended
+	}
+	defer scratch.Close()
+	_, err = scratch.Lstat(path.Join(service.WorkersFolder, worker.Name+".lasting"))
+	return err != nil && worker.Restarts == 0 && worker.State != "finished"
+}
+
+func (p *process) titles() (titles []string) {
+	for member := range p.cell.Members() {
+		if title := member.Title(); !service.IsSupervisor(title) {
+			titles = append(titles, title)
+		}
+	}
+	return titles
+}
+
 // workersWith counts the workers that have one of the pids among their own processes.
 func (p *process) workersWith(pids []int) int {
 	parents, supervises := map[int]int{}, map[int]bool{}

@@ -91,7 +91,7 @@ func (d *postgresPart) beforeFreeze(ctx context.Context) {
 // flushAndFreeze comes once the other parts are frozen, so that no commit can follow the flush.
 func (d *postgresPart) flushAndFreeze(ctx context.Context, proc *process) error {
 	if d.in.web.looksAgainAt(app.DB) {
-		d.in.web.lookAgain(ctx, proc)
+		d.in.web.lookAgain(ctx, app.DB, proc)
 	}
 	if d.mayHaveUnflushed(proc) {
 		flushCommits(ctx, sleepPatience, func(ctx context.Context) (net.Conn, error) { return proc.net.box.Probe(ctx, proc.Port) })

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -48,10 +49,62 @@ func TestPGBossSleepsBetweenItsJobs(t *testing.T) {
 	runTogether(t, scenarios)
 }
 
+// pythonFolder uses Debian's packages, or with a version those of conda-forge, which are all plain Python.
+func pythonFolder(t *testing.T, library, version, workers string) string {
+	dir := queueFolder(t, "python-queues")
+	harness.WriteFiles(t, dir, map[string]string{
+		"requirements.txt": library, "tidewell.toml": "runtime = 'none'\nidle = '3s'\n[env]\nPYTHONPATH = 'lib'\nPYTHONUNBUFFERED = '1'",
+		"Procfile": "web: /usr/bin/python3 web.py " + library + "\n" + workers,
+	})
+	if version != "" {
+		output, err := exec.Command("sh", "-c", `micromamba create --yes --prefix "$0" --channel conda-forge python=3.11 redis-py "$1" && mv "$0/lib/python3.11/site-packages" "$2/lib" && rm -r "$0"`,
+			filepath.Join(harness.TempDir(t), "conda"), library+"="+version, dir).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	return dir
+}
+
+// rqWorker's record, its socket's timeout and its scheduler's lock all run out in a sleep of 90 s.
+const rqWorker = "/usr/bin/python3 -c 'from rq.cli import main; main()' worker --with-scheduler --worker-ttl 25"
+
+func awaitReason(c *harness.Cluster, name, reason string) {
+	c.Eventually(reason, func() bool { return strings.Contains(c.Status(name).AwakeBecause, reason) })
+}
+
+func TestRQSleepsBetweenItsJobs(t *testing.T) {
+	scenarios := map[string]scenario{
+		"two-schedulers": func(t *testing.T, c *harness.Cluster, name string) {
+			c.Deploy(name, pythonFolder(t, "rq", "", "one: "+rqWorker+"\ntwo: "+rqWorker))
+			awaitReason(c, name, "the lock of RQ's scheduler")
+		},
+		"doubts": func(t *testing.T, c *harness.Cluster, name string) {
+			c.Deploy(name, pythonFolder(t, "rq", "", "worker: "+rqWorker))
+			for reason, command := range map[string][]string{
+				`does not know RQ's key "rq:scheduler:scheduled_jobs"`: {"ZADD", "rq:scheduler:scheduled_jobs", "1", "a"},
+				`overdue in the queue "other"`:                         {"ZADD", "rq:scheduled:other", "1", "a"},
+				`waits in RQ's queue "other"`:                          {"RPUSH", "rq:queue:other", "a"},
+			} {
+				c.Tidewell(append([]string{"redis", name}, command...)...)
+				awaitReason(c, name, reason)
+				c.Tidewell("redis", name, "DEL", command[1])
+				awaitState(c, name, app.Asleep)
+			}
+		},
+	}
+	for name, version := range map[string]string{"debians": "", "newest": "2.4.1"} {
+		scenarios[name] = func(t *testing.T, c *harness.Cluster, name string) {
+			c.Deploy(name, pythonFolder(t, "rq", version, "worker: "+rqWorker))
+			jobsRunOnceAndOnTime(t, c, name, "an RQ job is running")
+		}
+	}
+	runTogether(t, scenarios)
+}
+
 func TestADelayedJobRunsOnTimeThoughItsHomeHasDied(t *testing.T) {
 	t.Parallel()
 	for name, folder := range map[string]func(*testing.T) string{
 		"pgboss": func(t *testing.T) string { return pgBossFolder(t, "12.45.0") },
+		"rq":     func(t *testing.T) string { return pythonFolder(t, "rq", "", "worker: "+rqWorker) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
