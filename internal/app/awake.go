@@ -12,6 +12,7 @@ const SleepAnywayAdvice = "deploy with --sleep-anyway to let it sleep, and that 
 const (
 	PGBoss = "pg-boss"
 	RQ     = "rq"
+	Celery = "celery"
 )
 
 // StoreOf returns the part in which the node reads a library's jobs, or "".
@@ -19,7 +20,7 @@ func StoreOf(library string) Part {
 	switch library {
 	case PGBoss:
 		return DB
-	case RQ:
+	case RQ, Celery:
 		return Cache
 	}
 	return ""

@@ -74,10 +74,10 @@ func (a *appPart) unforeseen(web *process, release app.Release, cached, stored q
 	if !slices.ContainsFunc(unfinished, func(w app.WorkerStatus) bool { return !strings.HasPrefix(w.Name, "worker") }) {
 		takers = slices.Concat(takers, stored.Takers)
 	}
-	if len(unfinished) > 0 && web.workersWith(takers) < len(unfinished) {
-		return "the node cannot tell when a worker's jobs are due"
-	} else if (len(unfinished) > 0 || len(cached.Seen) > 0) && cached.Unforeseen != "" {
+	if (len(unfinished) > 0 || len(cached.Seen) > 0) && cached.Unforeseen != "" {
 		return cached.Unforeseen
+	} else if len(unfinished) > 0 && web.workersWith(takers) < len(unfinished) {
+		return "the node cannot tell when a worker's jobs are due"
 	}
 	for _, queue := range release.ReadQueues() {
 		if !slices.Contains(cached.Seen, queue) && !slices.Contains(stored.Seen, queue) {

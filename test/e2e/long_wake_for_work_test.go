@@ -100,6 +100,47 @@ func TestRQSleepsBetweenItsJobs(t *testing.T) {
 	runTogether(t, scenarios)
 }
 
+func TestCelerySleepsWhileItsWorkersHoldNothing(t *testing.T) {
+	const worker = "worker: /usr/bin/python3 -m celery -A celery_jobs worker --concurrency 2 "
+	scenarios := map[string]scenario{}
+	for name, c := range map[string]struct{ line, reason string }{
+		"beat":      {worker + "--beat --schedule /tmp/beat", "Celery's beat"},
+		"rules":     {strings.Replace(worker, "/usr", "RULE=1 /usr", 1), "Celery's beat"},
+		"elsewhere": {strings.Replace(worker, "/usr", "BROKER=memory:// /usr", 1), "when a worker's jobs are due"},
+	} {
+		scenarios[name] = func(t *testing.T, cluster *harness.Cluster, name string) {
+			cluster.Deploy(name, pythonFolder(t, "celery", "", c.line))
+			awaitLog(cluster, name, "worker is ready")
+			time.Sleep(10 * time.Second)
+			awaitReason(cluster, name, c.reason)
+			require.NotContains(t, cluster.Get(cluster.Live(), name, "/?name=a&work=0&delay=0").Wake(), "image")
+		}
+	}
+	for name, kind := range map[string]struct{ version, options, reason string }{
+		"debians": {"", "", "a Celery task is running"},
+		"newest":  {"5.6.3", "", "a Celery task is running"},
+		"threads": {"", "--pool threads --without-gossip --without-mingle --without-heartbeat", "a Celery task is running"},
+		"solo":    {"", "--pool solo", "a Celery worker did not tell"},
+	} {
+		scenarios[name] = func(t *testing.T, c *harness.Cluster, name string) {
+			c.Deploy(name, pythonFolder(t, "celery", kind.version, worker+kind.options))
+			for _, job := range []struct{ name, query, reason string }{{"long", "work=30&delay=0", kind.reason}, {"later", "work=0&delay=30", "holds a task in its memory"}} {
+				awaitState(c, name, app.Asleep)
+				require.Zero(t, c.Status(name).NextWake)
+				time.Sleep(20 * time.Second) // which outlasts its heartbeats
+				require.Equal(t, "image", c.Get(c.Live(), name, "/add?name="+job.name+"&"+job.query).Wake())
+				awaitReason(c, name, job.reason)
+				awaitState(c, name, app.Asleep)
+				require.Contains(t, c.Tidewell("logs", name), "ended "+job.name)
+				require.Len(t, starts(t, c, name, job.name), 1)
+				requireOnTime(t, starts(t, c, name, job.name))
+			}
+			require.Equal(t, 1, strings.Count(c.Tidewell("logs", name), "worker is ready"))
+		}
+	}
+	runTogether(t, scenarios)
+}
+
 func TestADelayedJobRunsOnTimeThoughItsHomeHasDied(t *testing.T) {
 	t.Parallel()
 	for name, folder := range map[string]func(*testing.T) string{

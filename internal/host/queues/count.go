@@ -17,7 +17,7 @@ func Count(ctx context.Context, dial cacheconn.Dial, user, password string) (job
 		}
 		return err
 	}
-	err = eachDatabase(ctx, cacheconn.Access{Dial: dial, User: user, Password: password}, func(cache *redis.Client) error {
+	err = eachDatabase(ctx, cacheconn.Access{Dial: dial, User: user, Password: password}, func(cache *redis.Client, _ int) error {
 		sidekiq := func(namespace string) error {
 			err := add(cache.ZCard(ctx, namespace+"schedule"), cache.ZCard(ctx, namespace+"retry"))
 			names := cache.SScan(ctx, namespace+queueNames, 0, "", maxQueues).Iterator()
