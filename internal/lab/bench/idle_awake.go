@@ -6,15 +6,17 @@ import (
 	"time"
 )
 
+// awakeOnANode is the fleet's 5% of 133. It matters, as they share the node's polls.
+const awakeOnANode = 7
+
 // idleAwake measures the processor time that stacks take while they are awake and do nothing, beyond what their nodes take while they sleep.
 func (r *run) idleAwake(ctx context.Context) error {
 	if r.meter == nil {
 		return errors.New("this scenario watches the nodes' processes, so it cannot run with --api")
 	}
-	specs := make([]spec, r.Stacks)
+	specs := make([]spec, awakeOnANode)
 	for i := range specs {
 		specs[i] = r.lighten(r.fullSize(i))
-		specs[i].home = r.nodes[i%len(r.nodes)].Name
 	}
 	r.report.AddNote(describeStacks("idle and awake", specs))
 	stacks, err := r.provide(ctx, specs)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -143,10 +142,9 @@ func (r *run) bear(ctx context.Context, stacks []*stack, kind noiseKind) error {
 
 // costOf returns what the nodes and their stacks use during work, and how long that takes.
 func (r *run) costOf(work func() error) (machine.Usage, time.Duration, error) {
-	read := func() (machine.Usage, error) {
-		used := r.cost()
-		all, err := r.meter.Read()
-		used.CPU = all - machine.Measure(os.Getpid()).CPU
+	read := func() (used machine.Usage, err error) {
+		used = r.cost()
+		used.CPU, err = r.meter.Read()
 		return used, err
 	}
 	began := time.Now()
