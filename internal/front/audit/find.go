@@ -105,9 +105,11 @@ func (l *Log) serveFind(ctx context.Context, _ peer.ID, q Query) (found []byte, 
 		}
 	}
 	l.mu.Unlock()
-	for _, p := range pages {
-		if lines = newest(lines, q.Limit); len(lines) >= q.Limit && p.Day < dayOf(lines[len(lines)-1].Time) || ctx.Err() != nil {
-			break
+	for i, p := range pages {
+		if isNewDay := i > 0 && p.Day != pages[i-1].Day; isNewDay || len(lines) > 4*q.Limit {
+			if lines = newest(lines, q.Limit); len(lines) == q.Limit && p.Day < dayOf(lines[len(lines)-1].Time) || ctx.Err() != nil {
+				break
+			}
 		}
 		l.reading.Lock()
 		content, err := l.files.read(p)
@@ -127,8 +129,9 @@ func (l *Log) pagesFor(q Query) (all []page, err error) {
 	trails := []Trail{q.Trail}
 	if q.Trail == "" {
 		trails, err = l.files.trails()
-	} else if !q.Trail.IsValid() || q.Limit < 1 {
-		return nil, fmt.Errorf("bad query of %.100q", q.Trail)
+	}
+	if q.Trail != "" && !q.Trail.IsValid() || q.Limit < 1 {
+		return nil, fmt.Errorf("bad query for %d lines of %.100q", q.Limit, q.Trail)
 	}
 	for i := 0; i < len(trails) && err == nil; i++ {
 		var pages []page
