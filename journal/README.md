@@ -27,6 +27,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
+| Data and ownership | [major-upgrades](design/major-upgrades.md) | `db upgrade` is a restore of a dump that is made while nothing can write. It is tried out first, and any boot of the old server calls it off. Stands: yes. |
 | Data and ownership | [mending-the-redis-file](design/mending-the-redis-file.md) | Redis's own repair can leave a transaction open, so the node takes unfinished ones out first. |
 | Data and ownership | [old-disks](design/old-disks.md) | A mark in the machine's memory shows that a log is current; without one, the other voters must bound what it can have forgotten. |
 | Data and ownership | [one-short-disk](design/one-short-disk.md) | A quorum with room outvotes a short disk, which is left behind and moved, and a new disk fills as far as its neighbours. |
@@ -34,6 +35,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
+| Data and ownership | [pooled-packages](design/pooled-packages.md) | After a deploy, the files of packages and their frames in the archive become hard links into a pool. Nothing can name an entry of it. Stands: yes. |
 | Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | A voter that is down becomes a learner when another stops in good order, or after five minutes if it is not replaced. Deposits of marks lost writes, and were removed. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
@@ -73,6 +75,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [engine](design/engine.md) | Our own engine instead of CRIU; processes rebuild themselves without ptrace. Stands: yes. |
 | Saving and waking processes | [fixed-path](design/fixed-path.md) | The app's timers run while its database is rebuilt, and the loop device and the view of its limits are made before they are needed. |
 | Saving and waking processes | [lasting-device-numbers](design/lasting-device-numbers.md) | A release's first stack needs no overlay, a sleeping app's overlays stay mounted, and a restarted node takes their numbers back. |
+| Saving and waking processes | [leading-in](design/leading-in.md) | While the tracer leads a woken process's threads back into their program, they all stay on its core. With steal that halves the time. Stands: yes. |
 | Saving and waking processes | [links](design/links.md) | Loopback connections are saved beside the images, and made again in pairs. Stands: yes. |
 | Saving and waking processes | [mappings](design/mappings.md) | V8's thousands of mappings come back as one. Stands: yes. |
 | Saving and waking processes | [moving-while-it-runs](design/moving-while-it-runs.md) | A stack that must leave stores and sends its pages while it serves, and the save checks each by its hash. Stands: yes. |
@@ -92,12 +95,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
-| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. |
+| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages. |
 | Speed under load | [choosing-a-node](design/choosing-a-node.md) | A wake goes to a holder with a quarter less steal, a takeover boots on the calmer survivor, and steal is not blamed on the disk. In a model that cuts late wakes by a fifth; no choice between two holders reaches the target. Stands: yes. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
-| Speed under load | [hello](design/hello.md) | Reading starts at the TLS hello. Stands: yes; no gain has been shown. |
+| Speed under load | [hello](design/hello.md) | A stack's processes are rebuilt from the TLS hello on, and only the claim waits for the request. Stands: yes. |
 | Speed under load | [node-and-tenants](design/node-and-tenants.md) | Where a small storm's processor time goes. Neither a heavier node nor later saves showed a gain, and both were left out. Stands: yes. |
+| Speed under load | [one-core-for-a-chain](design/one-core-for-a-chain.md) | A thread that is woken on a halted virtual processor waits for the host at every fault. It is now woken where its page was copied, which takes a third off a page load on a busy host, and little on a calm one. |
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
 | Speed under load | [pacing](design/pacing.md) | Two queues for the disk; requests are held at the door. Stands: those two; scheduling replaced its rules for moving. |
 | Speed under load | [records-and-streams](design/records-and-streams.md) | A page load's scattered records buy no windows and no stream in a large heap, and a stream keeps to one large read while another stack faults. It costs a slow disk 6 to 15% at the median. |
@@ -105,6 +109,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [resting](design/resting.md) | A node's chores for idle stacks wake it together, and those with nothing to watch do not run. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
 | Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
+| Speed under load | [sleeping-through-noise](design/sleeping-through-noise.md) | A wake that served only probes, crawlers or monitors ends after a hundredth of the idle time, and teaches nothing about the next visitor. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
@@ -229,7 +234,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
-| [usr-overlay-gets-no-image](bugs/open/usr-overlay-gets-no-image.md) | C8 | On Linux 6.18, a node whose `/usr` is an overlay saves no images, so every wake is a boot. | open |
 | [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |
@@ -691,6 +695,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [scheduled-call-cut](bugs/fixed/scheduled-call-cut.md) | C8 | A scheduled call is cut after 15 minutes, and its work is frozen. | fixed |
 | [second-sidekiq-hides-job](bugs/fixed/second-sidekiq-hides-job.md) | C8 | After a long sleep, one Sidekiq's heartbeat could hide the job of another | fixed |
 | [sidekiq-job-hidden](bugs/fixed/sidekiq-job-hidden.md) | C8 | Beside another worker that waits in `BRPOP` or `BLMOVE`, a Sidekiq job that began in the last 10 s can be frozen with no wake. | fixed |
+| [usr-overlay-gets-no-image](bugs/fixed/usr-overlay-gets-no-image.md) | C8 | On some kernels, a node whose `/usr` is an overlay saved no images, so every wake was a boot. | fixed |
 | [wake-given-up](bugs/fixed/wake-given-up.md) | C8 | A timed wake that falls into an outage of over 5 minutes never comes. | fixed |
 | [work-looks-idle](bugs/fixed/work-looks-idle.md) | C8 | A worker that uses short connections, asynchronous commits or short-lived children is frozen as idle. | fixed |
 | [boots-without-pause](bugs/fixed/boots-without-pause.md) | C9 | An app that could not start was booted four times a second. | fixed |
