@@ -53,6 +53,18 @@ It reads the token, the account, and one copy of each of its apps' entries, and 
 
 The fleet's names had no stacks behind them, and no shard was at rest.
 
+`BenchmarkACustomerInAFleet -fleet-apps 40000` then registered 40,000 real stacks and 10,000 accounts, on three nodes that shared four cores of a busy machine, with disks in memory (12 GB). None was ever started. Each cell has two runs, in ms.
+
+| Measured | 20 own apps: median | Longest | 1,000: median | Longest |
+|---|---|---|---|---|
+| The call, 51 times | 7, 7 | 33, 12 | 78, 71 | 167, 130 |
+| The call once, after the shards have gone to rest | 38, 13 | | 96, 159 | |
+| `tidewell ls`, with the program's start, 11 times | 55, 57 | 62, 69 | 141, 131 | 200, 231 |
+| The account's usage, 5 times | 11, 23 | 54, 26 | 291, 252 | 978, 769 |
+| Its audit, 11 times | 4, 14 | 5, 33 | 46, 45 | 90, 85 |
+
+So the call always kept the 200 ms that were asked for. The program missed them at times for the largest account there can be, with some 50 ms for its own start and printing.
+
 ## What was to go, and stays
 
 The plan was to delete the tenures of names and the roster, once each stack archived its own name, owner, domains and tombstone. Name and owner are now in the stack's folder. The rest was not built.

@@ -30,4 +30,6 @@ Only the choice was built. The other ways were dropped on arithmetic.
 The operator's call is filed under the account that a lookup finds just before, so one that races with a change of the name's owner, or finds no copy of the shard, may be filed wrongly or under none. `--app` still finds it.
 
 **Figures.** Searching a full day of 16 MiB took one node 0.78 s, and 55 ms with `--app`, whose name is sought before any decoding (`BenchmarkSearchingAFullDay`, on a busy machine). Each page of a long answer reads its day again.
+The operator's search of all, over 10,000 trails and 50,000 lines of one day, took 2.6 s while it sorted after each file, and 0.84 s without that.
+What a line costs a deploy was lost in the noise of a shared disk: registering 2,000 apps took 22.5, 19.5 and 18.8 s with the audit, and 15.7, 20.4 and 26.6 s without, in alternate runs. By count it is three appends with a sync, of which two are waited for.
 The checker's load `audits` caught the planted fault, a line that stays on one node. Without it, none of 412 changes was missing under kills, wipes, partitions and pauses.
