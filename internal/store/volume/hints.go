@@ -15,7 +15,6 @@ const (
 	maxHints       = 128       // a backend that is saved has some 90 files open
 	maxHintBytes   = 256 << 10 // a file this small that is read at all is read ahead whole
 	maxHintPath    = 256
-	hintTrialWakes = 4 // and up to as many again
 	hintMinWakes   = 32
 	hintExtraWakes = 32 // at random, so that hints do not all lapse in one wake
 )
@@ -23,8 +22,8 @@ const (
 // hint is what is known of a path that a recent wake looked up, in vain or not.
 //
 // The mount cannot see a program use what the helper has fetched. So a path is
-// fetched for a few wakes once a mount has asked for it, and then left for one
-// wake. If it is asked for again in that one, it is fetched for many more.
+// fetched for some wakes once two in a row have asked for it, and then left for
+// one wake, in which it must be asked for again.
 type hint struct {
 	_         struct{} `cbor:",toarray"`
 	WakesLeft int      // 0: not fetched, and forgotten unless the next wake asks for it
@@ -87,7 +86,7 @@ func (l *learner) lookedUp(dir uint64, name string, number uint64) {
 			return
 		}
 		l.room--
-		h := hint{WakesLeft: hintTrialWakes + rand.IntN(hintTrialWakes)}
+		var h hint
 		if _, twice := l.before[name]; twice {
 			h.WakesLeft = hintMinWakes + rand.IntN(hintExtraWakes)
 		}

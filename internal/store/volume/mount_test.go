@@ -252,30 +252,24 @@ func TestFirstWriteAfterAWakeIsSentBeforeItsSync(t *testing.T) {
 	require.Eventually(t, func() bool { batches, _ := f.log.waiting(); return batches > 0 }, patience, poll)
 }
 
-func TestWhatAWakeReadIsFetchedBeforeTheNextAsks(t *testing.T) {
+func TestWhatTwoWakesReadIsFetchedBeforeTheThirdAsks(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, unix.Mkdir(f.path("dir"), 0o755))
 	f.write("dir/usual", []byte("usual"))
+	f.write("dir/once", []byte("once"))
 	f.sleep()
-	f.requireContent("dir/usual", []byte("usual"))
-	f.write("changes", randomBytes(1))
-	f.sleep()
+	f.requireContent("dir/once", []byte("once"))
+	for range 2 {
+		f.requireContent("dir/usual", []byte("usual"))
+		f.write("changes", randomBytes(1))
+		f.sleep()
+	}
+	require.NotContains(t, f.fs.hints, "dir/once")
 	file := f.create("dir/usual")
 	require.Eventually(t, func() bool {
 		var cached unix.Cachestat_t
 		return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &cached, 0) == nil && cached.Cache == 1
 	}, patience, poll)
-}
-
-func TestAPathThatIsAskedForOnceIsSoonForgotten(t *testing.T) {
-	l, _ := newLearner(nil)
-	l.lookedUp(rootInode, "once", 2)
-	l, fetches := newLearner(l.after)
-	require.Equal(t, []fetch{{Path: "once"}}, fetches)
-	for range 2 * hintTrialWakes {
-		l, _ = newLearner(l.after)
-	}
-	require.Empty(t, l.after)
 }
 
 func TestPathsAreLookedUpAheadOnAReplicaWithoutHints(t *testing.T) {
