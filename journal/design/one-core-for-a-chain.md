@@ -35,7 +35,7 @@ A second run gave 361, 328 and 329 when calm for the first, second and fifth row
 | No escort after a window of 64 pages, or for zeros | The thread should go on beside the copying. A sweep is also recognised by its catching up |
 | Waking a thread and arming the descriptor no longer hold the space's lock | Each can take an exit to the host, and six threads queued behind those |
 | A worker spins for its read up to a pressure of 0.5, unless most reads are slow | The rules were 0.2, which two wakes reach, and the reads' mean, which a few stalls spoil. They ended the spinning where it gains most |
-| A freeze pauses escorts | It confines threads too, and a save would keep the affinity that it meets |
+| A freeze pauses escorts, and so does [gathering a wake's threads](leading-in.md) | Both confine threads too, and would keep the affinity that they meet |
 
 The kernel names the thread by its number in the sandbox. Translating that needs Linux 6.11, and before that nothing is escorted.
 
@@ -78,6 +78,11 @@ Other scenarios, in turn on those machines, show no clear change:
 | … runs with refused next requests | 2 of 3 | **3 of 3** |
 | `small --quick`: p50; slowest | 288, 300, 204; 1,039, 875, 819 | **306**, 226, 202; 700, **888, 977** |
 
+On two cores that are always busy, escorts neither gain nor cost. Four pairs of a shortened `small` ran side by side on a noisy machine, 192 wakes each. With escorts the mean was 270 and 15 were late, the slowest at 1,648 in a stall of the machine; without, 263 and 18, the slowest at 743.
+
+**A storm is not shown to be unharmed.** Of three pairs of `mixed-storm --quick`, the host spoiled four runs. The two worst were those with escorts, at a p50 of 313 and 405 with 35 and 57 s of steal in a storm, and one refused 76 next requests. The spoiled ones without had 229 and 93, with 19 and 8 s.
+The two calm runs had different seeds: p50 72 and p99 204 before, and 82 and 221 with escorts, on a slower disk.
+
 ## What an app can see
 
 Another thread that asks for this one's affinity during an escort sees one core, and one that sets it just then can lose that. The thread itself sees it only if something else has woken it, as a signal does.
@@ -114,6 +119,8 @@ A profile shows no step of the pager's over 7 µs. The checksum, the policy's co
 | Not arming the descriptor during a chain | It spares about 2 µs, and one slow read would hold up the other threads. The experiments had it; it was left out |
 | An idle-class worker, which needs no affinity | It keeps a thread on its core, but cannot bring it to the disk's. Not built again |
 | No windows at all for a full disk that is not capped | Beside another program's large reads the rule never applied, and 48 and 50 wakes showed no difference. A disk may stream fast and still lack requests. So only a large heap's records lose their windows there, by reckoning and not by measurement |
+| For `small`: no whole loads (`38e587a2`) | Two pairs: p50 202 and 249 as it is, 248 and 223 without, for the same bytes and CPU |
+| For `small`: faults priced at a third, so that less is guessed (`877e2f0e`) | Two pairs: 57 MB read in place of 85, the same CPU, and a p50 of 174 and 169 against 151 and 166 |
 
 On a busy host, stalls of over 1 ms are now a fifth to a half of a chain. The disk's own thread in the host must still be woken for every read, and Go takes a worker off its core every 10 ms.
 
