@@ -1,7 +1,12 @@
 package pager
 
 import (
+	"fmt"
+	"golang.org/x/sys/unix"
+	"os"
+	"sync/atomic"
 	"tidewell/internal/engine/urgent"
+	"tidewell/internal/exp"
 )
 
 // seatAfter so many messages in a row, the next are worth a move to the disk's core.
@@ -18,6 +23,8 @@ func (s *space) serveChain(wk *worker) {
 		defer spinner.End()
 	}
 	ctx := spinner.In(p.ctx)
+	var stop atomic.Bool
+	defer stop.Store(true)
 	for served := 1; ; served++ {
 		err := s.serve(ctx, wk.scratch)
 		if wk.endJob(p, err); err != nil || spinner == nil || p.ctx.Err() != nil || !p.quote().spins || p.server.laneFor(p) != wk.lane {
@@ -25,6 +32,9 @@ func (s *space) serveChain(wk *worker) {
 		}
 		if served == seatAfter {
 			spinner.Sit(p.quote().diskCore)
+			if exp.Is("warm") && s.streak.Load() >= 4 {
+				go urgent.Warm(s.outerTid(s.faulter.Load()), &stop)
+			}
 		}
 		if !s.awaitMessage(wk.lane, spinner) {
 			return
@@ -36,11 +46,12 @@ func (s *space) serveChain(wk *worker) {
 // awaitMessage reports whether one has come at once. The caller must then serve it, as no other worker is woken for it.
 func (s *space) awaitMessage(l *lane, spinner *urgent.Spinner) bool {
 	section := s.share()
-	fd := s.fd
+	fd, hosted := s.fd, spinner.Hosted
+	spinner.Hosted = false
 	if fd >= 0 {
 		l.disarm(&s.watched)
 	}
-	if s.unshare(section); fd >= 0 && spinner.Await(int(fd)) { // if it has been closed meanwhile, serve finds that out
+	if s.unshare(section); fd >= 0 && (hosted && spinner.Yield(int(fd)) || !hosted && spinner.Await(int(fd))) { // if it has been closed meanwhile, serve finds that out
 		return true
 	}
 	section = s.share()
@@ -48,4 +59,24 @@ func (s *space) awaitMessage(l *lane, spinner *urgent.Spinner) bool {
 	s.unshare(section)
 	s.pager.fail(err)
 	return false
+}
+
+func (s *space) outerTid(tid int32) int {
+	ns := s.pager.pidns.Load()
+	if ns == nil {
+		if s.pid == 0 {
+			return 0
+		}
+		f, err := os.Open(fmt.Sprintf("/proc/%d/ns/pid", s.pid))
+		if err != nil {
+			return 0
+		}
+		s.pager.pidns.Store(f)
+		ns = f
+	}
+	n, _, errno := unix.RawSyscall(unix.SYS_IOCTL, ns.Fd(), 0x8004b706, uintptr(tid))
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
 }

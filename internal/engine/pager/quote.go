@@ -6,6 +6,7 @@ import (
 
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/engine/urgent"
+	"tidewell/internal/exp"
 )
 
 // quoteLife is how long a quote serves before the next is asked for.
@@ -19,6 +20,7 @@ const spinPressure = 0.2
 type quote struct {
 	policy.Prices
 	memoryIsShort bool
+	pressure      float64
 	spins         bool // waiting without sleeping gains, and takes no core that others want
 	diskCore      int  // see urgent.DiskCore
 	at            time.Time
@@ -35,10 +37,13 @@ func (p *Pager) quote() *quote {
 }
 
 func (p *Pager) askForQuote(diskCore int) {
+	if exp.Is("noseat") {
+		diskCore = -1
+	}
 	node, stack := p.opts.Pace, p.opts.Stack
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < spinPressure && prices.Fault < urgent.LongestRead, diskCore: diskCore, at: time.Now(),
+		pressure: prices.Pressure, spins: !exp.Is("nospin") && (exp.Is("anyway") || prices.Pressure < spinPressure && prices.Fault < urgent.LongestRead), diskCore: diskCore, at: time.Now(),
 	})
 }

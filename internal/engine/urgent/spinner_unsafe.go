@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"tidewell/internal/exp"
 	"time"
 	"unsafe"
 
@@ -28,6 +29,9 @@ type Spinner struct {
 	ring     *ring
 	reading  atomic.Bool
 	restedAt time.Time
+	guest    int
+	Hosted   bool
+	seat     bool
 	cores    *unix.CPUSet // the thread's own, while it is seated
 }
 
@@ -56,7 +60,7 @@ func (t *Thread) Spin() (s *Spinner) {
 	}
 	select {
 	case s = <-spinners():
-		s.restedAt = time.Now()
+		s.restedAt, s.guest, s.Hosted = time.Now(), 0, false
 	default:
 	}
 	return s
@@ -64,12 +68,12 @@ func (t *Thread) Spin() (s *Spinner) {
 
 // Sit moves the thread to a core until End, unless it may not use that, or another Spinner sits. -1 is none.
 func (s *Spinner) Sit(core int) {
-	if s == nil || core < 0 || !seated.CompareAndSwap(false, true) {
+	if s == nil || core < 0 || s.cores != nil || !seated.CompareAndSwap(false, true) {
 		return
 	}
 	var all, one unix.CPUSet
 	if one.Set(core); unix.SchedGetaffinity(0, &all) == nil && all.IsSet(core) && unix.SchedSetaffinity(0, &one) == nil {
-		s.cores = &all
+		s.cores, s.seat = &all, true
 	} else {
 		seated.Store(false)
 	}
@@ -87,7 +91,10 @@ func (s *Spinner) standUp() {
 	if s.cores != nil {
 		_ = unix.SchedSetaffinity(0, s.cores) // it fails only if the thread's cgroup has lost them all
 		s.cores = nil
-		seated.Store(false)
+		if s.seat {
+			seated.Store(false)
+		}
+		s.seat = false
 	}
 }
 
@@ -95,7 +102,7 @@ func (s *Spinner) standUp() {
 func (s *Spinner) Await(fd int) bool {
 	ready := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
 	for began := time.Now(); ; {
-		if n, _, _ := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 0); n == 1 || time.Since(began) > longestGap {
+		if n, _, _ := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 0); n == 1 || time.Since(began) > time.Duration(exp.Int("gap", 150))*1000 {
 			return n == 1 && ready.Revents == unix.POLLIN
 		}
 	}
@@ -120,7 +127,7 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int) bool {
 	}
 	defer s.reading.Store(false)
 	began := time.Now()
-	if began.Sub(s.restedAt) > restEvery {
+	if began.Sub(s.restedAt) > time.Duration(exp.Int("rest", 2))*time.Millisecond {
 		s.restedAt = began
 		return false
 	}
@@ -145,7 +152,7 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int) bool {
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, id, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
 		return false
 	}
-	for s.ring.head.Load() == s.ring.tail.Load() && time.Since(began) < LongestRead {
+	for limit := time.Duration(exp.Int("long", 300)) * 1000; s.ring.head.Load() == s.ring.tail.Load() && time.Since(began) < limit; {
 	}
 	var event struct{ _, _, result, _ int64 }
 	for {

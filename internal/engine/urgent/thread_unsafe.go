@@ -8,6 +8,7 @@ package urgent
 import (
 	"fmt"
 	"sync"
+	"tidewell/internal/exp"
 	"time"
 	"unsafe"
 
@@ -35,7 +36,10 @@ var handleOverruns = sync.OnceValue(func() unix.Errno {
 })
 
 // Thread is the calling goroutine's thread. It must stay locked to the goroutine, and end with it.
-type Thread struct{ timer int32 }
+type Thread struct {
+	timer int32
+	limit time.Duration
+}
 
 // Begin makes the calling thread urgent, and starts its first job.
 func Begin() (*Thread, error) {
@@ -69,7 +73,8 @@ func promote() error {
 }
 
 func (t *Thread) restartTimer() (left time.Duration) {
-	next, old := unix.ItimerSpec{Value: unix.NsecToTimespec(jobLimit.Nanoseconds())}, unix.ItimerSpec{}
+	t.limit = jobLimit + time.Duration(exp.Int("long", 0))*1000
+	next, old := unix.ItimerSpec{Value: unix.NsecToTimespec(t.limit.Nanoseconds())}, unix.ItimerSpec{}
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMER_SETTIME, uintptr(t.timer), 0, uintptr(unsafe.Pointer(&next)), uintptr(unsafe.Pointer(&old)), 0, 0)
 	return time.Duration(old.Value.Nano())
 }
@@ -79,11 +84,12 @@ func (t *Thread) NextJob() time.Duration {
 	if t == nil {
 		return 0
 	}
+	limit := t.limit
 	left := t.restartTimer()
 	if left == 0 {
 		_ = promote() // it has worked before
 	}
-	return jobLimit - left
+	return limit - left
 }
 
 // End frees the timer. It does nothing for nil.
