@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"golang.org/x/sys/unix"
 	"os"
-	"sync/atomic"
 	"tidewell/internal/engine/urgent"
 	"tidewell/internal/exp"
 )
@@ -23,42 +22,36 @@ func (s *space) serveChain(wk *worker) {
 		defer spinner.End()
 	}
 	ctx := spinner.In(p.ctx)
-	var stop atomic.Bool
-	defer stop.Store(true)
+	defer func() {
+		if wk.unarmed {
+			defer s.holdOpen()()
+			p.fail(s.arm())
+		}
+	}()
 	for served := 1; ; served++ {
-		err := s.serve(ctx, wk.scratch)
+		err := s.serve(ctx, wk)
 		if wk.endJob(p, err); err != nil || spinner == nil || p.ctx.Err() != nil || !p.quote().spins || p.server.laneFor(p) != wk.lane {
 			return
 		}
 		if served == seatAfter {
 			spinner.Sit(p.quote().diskCore)
-			if exp.Is("warm") && s.streak.Load() >= 4 {
-				go urgent.Warm(s.outerTid(s.faulter.Load()), &stop)
-			}
 		}
-		if !s.awaitMessage(wk.lane, spinner) {
+		if wk.hosted && s.streak.Load() < 4 || exp.Is("serial") && s.streak.Load() == 0 || !s.awaitMessage(wk, spinner) {
 			return
 		}
 		p.followedFaults.Add(1)
 	}
 }
 
-// awaitMessage reports whether one has come at once. The caller must then serve it, as no other worker is woken for it.
-func (s *space) awaitMessage(l *lane, spinner *urgent.Spinner) bool {
-	section := s.share()
-	fd, hosted := s.fd, spinner.Hosted
-	spinner.Hosted = false
-	if fd >= 0 {
-		l.disarm(&s.watched)
+func (s *space) awaitMessage(wk *worker, spinner *urgent.Spinner) bool {
+	done := s.holdOpen()
+	fd := s.fd
+	if fd >= 0 && !wk.unarmed {
+		wk.lane.disarm(&s.watched)
 	}
-	if s.unshare(section); fd >= 0 && (hosted && spinner.Yield(int(fd)) || !hosted && spinner.Await(int(fd))) { // if it has been closed meanwhile, serve finds that out
-		return true
-	}
-	section = s.share()
-	err := s.arm()
-	s.unshare(section)
-	s.pager.fail(err)
-	return false
+	wk.unarmed = true
+	done()
+	return fd >= 0 && (wk.hosted && spinner.Yield(int(fd)) || !wk.hosted && spinner.Await(int(fd)))
 }
 
 func (s *space) outerTid(tid int32) int {

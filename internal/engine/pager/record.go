@@ -38,7 +38,7 @@ func (s *space) recordFault(address uint64) error {
 	r.mu.Lock()
 	r.wake.Faults = append(r.wake.Faults, f)
 	r.mu.Unlock()
-	return s.answer(page, at, content)
+	return s.answer(page, at, content, new(worker))
 }
 
 // indexOf returns the memory that a store, or its clone, was made from, or -1 for nil.

@@ -20,21 +20,15 @@ func Core() int {
 	return int(core)
 }
 
-// Invite has the next Beside wake that thread on this core.
-func (s *Spinner) Invite(tid int) { s.guest = tid }
-
-func Beside(ctx context.Context, wake func() error) error {
-	s, _ := ctx.Value(spinnerKey{}).(*Spinner)
-	if s == nil || s.guest == 0 {
-		return wake()
-	}
+func Beside(guest int, wake func()) (hosted bool) {
 	var all, one unix.CPUSet
 	core := Core()
-	if one.Set(core); unix.SchedGetaffinity(s.guest, &all) == nil && all.IsSet(core) && unix.SchedSetaffinity(s.guest, &one) == nil {
-		defer unix.SchedSetaffinity(s.guest, &all)
-		s.Hosted = true
+	if one.Set(core); unix.SchedGetaffinity(guest, &all) == nil && all.Count() > 1 && all.IsSet(core) && unix.SchedSetaffinity(guest, &one) == nil {
+		defer unix.SchedSetaffinity(guest, &all)
+		hosted = true
 	}
-	return wake()
+	wake()
+	return hosted
 }
 
 // Stay keeps the thread on its core.
@@ -49,7 +43,7 @@ func (s *Spinner) Stay() {
 func (s *Spinner) Yield(fd int) bool {
 	ready := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
 	for {
-		n, _, errno := unix.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 5)
+		n, _, errno := unix.Syscall(unix.SYS_POLL, uintptr(unsafe.Pointer(&ready)), 1, 5)
 		if s.restedAt = time.Now(); errno != unix.EINTR {
 			return n == 1 && ready.Revents == unix.POLLIN
 		}
