@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/urgent"
+	"tidewell/internal/exp"
 	"tidewell/internal/wait"
 )
 
@@ -58,7 +59,7 @@ func (e *escorts) close() {
 // escort wakes the thread of the worker's fault, or reports false.
 func (s *space) escort(wk *worker, page uint64) bool {
 	p, e := s.pager, &s.pager.escorts
-	if wk.thread == nil || !e.underWay.TryRLock() {
+	if exp.Is("noescort") || wk.thread == nil || !e.underWay.TryRLock() {
 		return false
 	}
 	done, slip, began := false, (*urgent.Slip)(nil), time.Now()
@@ -76,6 +77,7 @@ func (s *space) escort(wk *worker, page uint64) bool {
 		e.underWay.RUnlock()
 		return done
 	}
+	println("SLIP")
 	p.tasks.Go(func() {
 		defer e.underWay.RUnlock()
 		if wait.For(p.ctx, mendAfter) {
