@@ -55,8 +55,8 @@ func (s *space) awaitMessage(l *lane) bool {
 	if s.fdOpen.RUnlock(); ready[0].Fd < 0 {
 		return false
 	}
-	_, err := unix.Poll(ready[:], chainGapMillis)             // if it has been closed meanwhile, serve finds that out
-	if ready[0].Revents == unix.POLLIN || err == unix.EINTR { //nolint:errorlint // it is an errno
+	_, err := unix.Poll(ready[:], chainGapMillis) // if it has been closed meanwhile, serve finds that out
+	if ready[0].Revents == unix.POLLIN || err == unix.EINTR {
 		return true
 	}
 	s.pager.fail(s.arm())

@@ -14,8 +14,12 @@ import (
 	"tidewell/internal/wait"
 )
 
-// mendAfter a slip, a clone that was under way has ended.
-const mendAfter = 20 * time.Millisecond
+const (
+	// mendAfter a slip, a clone that was under way has ended.
+	mendAfter = 20 * time.Millisecond
+	// answerWithin is longer than a copy and an escort take.
+	answerWithin = 100 * time.Microsecond
+)
 
 // escorts wake a faulting thread on its worker's core; see urgent.Thread.Escort.
 type escorts struct {
@@ -25,6 +29,17 @@ type escorts struct {
 
 	open sync.Once
 	pids int // the tree's pid namespace; 0 until it is open
+}
+
+// answering counts, by page, the faults that are between their copy and their escort.
+type answering [64]atomic.Int32
+
+func (a *answering) of(page uint64) *atomic.Int32 { return &a[page%uint64(len(a))] }
+
+// await comes before any other wake-up at that page, which would set the thread running as it is confined.
+func (a *answering) await(page uint64) {
+	for began := time.Now(); a.of(page).Load() > 0 && time.Since(began) < answerWithin; {
+	}
 }
 
 // PauseEscorts leaves the affinities of the tree's threads alone until resume. It does nothing for nil.
@@ -77,7 +92,6 @@ func (s *space) escort(wk *worker, page uint64) bool {
 		e.underWay.RUnlock()
 		return done
 	}
-	println("SLIP")
 	p.tasks.Go(func() {
 		defer e.underWay.RUnlock()
 		if wait.For(p.ctx, mendAfter) {

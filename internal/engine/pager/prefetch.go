@@ -150,7 +150,10 @@ func (p *Pager) installHot(mode uint64, memory int, first uint64, content []byte
 	if memory >= len(p.originals) {
 		shared = p.objects[memory-len(p.originals)]
 	}
-	return persist(p.ctx, func() error { return s.installAs(mode, shared, first, content) })
+	return persist(p.ctx, func() error {
+		_, err := s.installAs(mode, shared, first, content)
+		return err
+	})
 }
 
 func (p *Pager) prefetchZeros() error {

@@ -6,7 +6,6 @@ import (
 
 	"tidewell/internal/engine/policy"
 	"tidewell/internal/engine/urgent"
-	"tidewell/internal/exp"
 )
 
 // quoteLife is how long a quote serves before the next is asked for.
@@ -40,6 +39,6 @@ func (p *Pager) askForQuote(diskCore int) {
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < float64(exp.Int("psi", 50))/100, diskCore: diskCore, at: time.Now(),
+		spins: prices.Pressure < spinPressure, diskCore: diskCore, at: time.Now(),
 	})
 }

@@ -45,3 +45,14 @@ func TestRecordsBeyondAPageLoadCountFromTheFirst(t *testing.T) {
 	_, streamedAt := onRecords(2*ownFaults, heap, heap, 1)
 	require.Equal(t, ownFaults, streamedAt)
 }
+
+func TestAFullDiskGivesRecordsWindowsOnlyIfItIsCapped(t *testing.T) {
+	window := func(capped bool, lacking int) int {
+		full := pace.Prices{Fault: 2 * time.Millisecond, Request: 50 * time.Microsecond, MB: time.Millisecond, Capped: capped}
+		f := Forecast{Layers: sparseSkeleton{}}
+		return f.Fault(0, 40, 40, lacking, PricesAt(full, 6, true)).Window.Size()
+	}
+	require.Zero(t, window(false, 2*largePages))
+	require.Equal(t, freePages, window(true, 2*largePages))
+	require.Equal(t, freePages, window(false, largePages), "in a small heap it may well hold the next")
+}
