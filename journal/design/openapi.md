@@ -14,4 +14,4 @@ Only the choices were built.
 | JSON for a streamed call | One answer at the end, with the outcome's own status | Lines of JSON need a status of 200 before the outcome is known, and generated clients cannot read them. The price is a silent connection during a long build |
 | Where | The called node reads the events, as a client would | At the home, it would fail for a home of the last release |
 
-**Limits.** Commands, tunnels and backups are two-way streams, which the file only names. Four calls that need a lost node are checked only in their refusals. A query parameter that the table forgets is noticed only if the test uses it.
+**Limits.** Commands, tunnels, backups and database upgrades are two-way streams, which the file only names. Four calls that need a lost node are checked only in their refusals. A query parameter that the table forgets is noticed only if the test uses it.

@@ -63,6 +63,7 @@ var callNames = map[string]string{
 	dumpPattern:                             "back-up-database",
 	dataPattern:                             "back-up-data",
 	"POST /v1/apps/{name}/restore":          "restore",
+	"POST /v1/apps/{name}/database/upgrade": "upgrade-database",
 	"GET /v1/apps/{name}/points":            "list-points",
 	"POST /v1/apps/{name}/points":           "mark",
 	"POST /v1/apps/{name}/points/present":   "mark-for-fork",

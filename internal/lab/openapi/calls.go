@@ -110,6 +110,7 @@ var calls = map[string]call{
 	"back-up-database":     {summary: "Dump an app's database.", answer: upgraded},
 	"back-up-data":         {summary: "Pack an app's /data.", answer: upgraded},
 	"restore":              {summary: "Replace an app's data from a backup.", answer: upgraded},
+	"upgrade-database":     {summary: "Give an app's database a later major version of PostgreSQL.", answer: upgraded},
 	"list-points":          {summary: "List the points that an app can be rewound to.", answer: client.History{}},
 	"mark":                 {summary: "Make a point with a label.", query: "label", answer: client.Point{}},
 	"mark-for-fork":        {summary: "Give a point that has the app's present, for a fork.", answer: client.Point{}},
