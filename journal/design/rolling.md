@@ -56,9 +56,29 @@ Its first quick runs, on four cores of a machine that lost half its time to stea
 | 7 of 70 wakes in the kernel patch were cold | A stack that fell idle between `prepare-reboot` and the stop was stopped cleanly, since keeping both images and keys cannot be called off | That sleep keeps both, and holds requests as an eviction does. The next run had 0 |
 | Two requests to an awake app said `Tidewell-Wake: cold` | A successor had come up while its predecessor answered them | Such a start is no request's wake |
 
-So the scenario's sleepers, which are never left for 40 s, get new apps and keep their old servers. A server's renewal still costs a visitor who meets it a boot, and `fleet-share` renews those with nobody coming.
+So those of the scenario's sleepers that are never left for 40 s get new apps and keep their old servers. A server's renewal still costs a visitor who meets it a boot, and `fleet-share` renews those with nobody coming.
 Taking any sleep once 24 hours are nearly over would have kept the old deadline, and with it the boots, for just the stacks that are most likely to be visited.
 
 A survey that met a stack in mid-wake or mid-sleep took its parts for current, and the next began their periods anew. That had only made `status` flicker, but a stack that sleeps often would now never have been due. Such a survey keeps what the last one found.
 
 A test of renewals also woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake.
+
+### On a quiet machine
+
+One run of `de064b76`, on 32 cores with Linux 6.18.44 and one disk for three nodes. The heaps had their full sizes:
+
+    bin/tidelab bench rolling --db-mb 32 --cache-mb 16 --reboot 10s
+
+| ms | Count | p50 | p90 | p99 | Slowest | Cold |
+|---|---|---|---|---|---|---|
+| Wakes, kernel patch | 112 | 129 | 236 | 480 | 599 | 0 |
+| Wakes, libc update | 61 | 123 | 275 | | 1,068 | 4 |
+| Awake requests, kernel patch | 18,194 | 10 | 21 | 989 | 3,851 | 0 |
+| Awake requests, libc update | 12,030 | 7 | 13 | 40 | 530 | 0 |
+| Next requests | 3,479 | 19 | 53 | 981 | 3,228 | 0 |
+
+Nothing was refused, no cache was emptied and nothing booted for the kernel, but [the 500 ms are missed](../bugs/open/roll-holds-busy-apps.md). The patch took 183 s, and a node's stop 6 to 8 s.
+We had expected no sleeper to be left for 40 s. The three cold wakes whose times were kept came 74 to 80 s into the update, so the likely cause is that the renewal of an app keeps its stack awake, and the client waits for a sleep.
+
+The fleet's scripts, once each on a busy machine: `kernel_patch_boots` (with and without `--unprepared`), `new_machines_stay_empty`, `update_stops_busy_app` and `reboot_beside_dead_node` said "right".
+`busy_stack_pauses` did not, with stops of 0.55, 0.38 and 0.39 s. Nor did `wake_after_renewal`, with 336, 454 and 610 ms against 97, 160 and 251 before the update.

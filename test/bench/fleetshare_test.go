@@ -21,7 +21,8 @@ func tinyShare(t *testing.T) bench.Config {
 // requireTwoRounds wants each of three nodes' sleeper woken after the deploy, and from a renewed image.
 func requireTwoRounds(t *testing.T, results *report.Report) {
 	require.Equal(t, []string{"on one machine"}, results.Terms.Unfit)
-	require.Contains(t, results.Terms.Shortened, "--rounds=2")
+	require.Contains(t, results.Terms.Shortened, "--stacks=1")
+	require.NotEmpty(t, results.Terms.Harder)
 	require.Len(t, results.Terms.Planned, 1)
 	tags := map[string]int{}
 	for _, sample := range samplesOf(t, results, report.FleetShare) {

@@ -14,7 +14,7 @@ So `/proc/PID/maps` and `map_files` said `/bin/python3.11`, where `exe` said `/u
 |---|---|---|---|---|
 | The name of a mapping | Wrong | Right | Right | Right |
 
-So it goes by the build, and not by the series.
+So it goes by the build, and not by the series. The machine that first showed it wakes from images with the fix, on 6.18.44.
 
 **Fix.** `proc.Sight` corrects the name and the device wherever mappings are read. It tries each of the process's overlays over that device, and takes the path with the same inode, or for a replaced file the one with its name. A node without nested overlays does none of this.
 Binding `/usr` in place of the overlay would have been shorter, but stacks would meet each other's locks again.
