@@ -266,6 +266,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
+| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 4 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
 | [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay for up to ten minutes on a home that is short of disk, where its writes fail. | open |
