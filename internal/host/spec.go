@@ -33,6 +33,8 @@ type Spec struct {
 	Sealed Sealed
 	// Likely lists the parts to rebuild at once, before anything asks for them.
 	Likely []app.Part
+	// IsWanted reports whether anything has asked for the stack yet. Nil means that it has.
+	IsWanted func() bool
 	// NewDatabase says that the database's volume was empty. It only decides how fast a boot makes the cluster.
 	NewDatabase bool
 	// DurableCache is what RecordCache last recorded.
@@ -42,6 +44,8 @@ type Spec struct {
 	// to uid. It may block until the epoch is ours, and is called for each
 	// start of the part.
 	Volume func(ctx context.Context, part app.Part, uid int) (dir string, err error)
+	// LookUpAhead names files, from the root of a volume that Volume has returned, which are about to be opened. It does not block, and may be nil.
+	LookUpAhead func(part app.Part, paths []string)
 	// Sync returns once all that was written to the part's volume is durable. If it
 	// fails, the instance must be killed. It may be nil.
 	Sync func(context.Context, app.Part) error
@@ -111,6 +115,8 @@ type PartStatus struct {
 	Note string `json:"note,omitempty"`
 	// Failure says why the part could not start, or how the app ended unasked. It lasts until the part is up again.
 	Failure string `json:"-"`
+	// Relieved says that it came up while its predecessor served, so that no request has waited for it.
+	Relieved bool `json:"-"`
 	// Asked and Ready bound the wait for the part's latest start.
 	Asked time.Time `json:"asked,omitzero"`
 	Ready time.Time `json:"ready,omitzero"`

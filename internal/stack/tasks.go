@@ -21,6 +21,7 @@ func (s *session) claim() error {
 	m := s.manager
 	ctx, cancel := context.WithTimeout(s.Context(), claimTimeout)
 	defer cancel()
+	m.dropHeadStart(s.ID)
 	if standby := m.Keeper.StandbyOf(s.ID, s.Before); standby != 0 && len(s.Likely) > 0 {
 		defer m.onceClaimOutpaced(ctx, s.Began, standby, cancel)()
 	}
@@ -79,6 +80,9 @@ func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 	release, err := s.manager.Pace.Admit(ctx, pace.Background, string(s.ID))
 	if err == nil {
 		context.AfterFunc(ctx, release)
+	}
+	if s.manager.keepsImages.Load() { // the save stops the cache under the frozen app
+		s.resident.tell(life.Irrevocable{Epoch: s.number})
 	}
 	return err
 }

@@ -35,6 +35,23 @@ type fetch struct {
 	Content bool
 }
 
+// LookUpAhead has the kernel learn the paths, from the mount's root, that a program is about to open one after another. It does not block.
+func (m *Mounted) LookUpAhead(paths []string) {
+	var fetches []fetch
+	for _, name := range paths {
+		if m.fs.hints[name].WakesLeft == 0 {
+			fetches = append(fetches, fetch{Path: name})
+		}
+	}
+	m.fetch(fetches)
+}
+
+func (m *Mounted) fetch(fetches []fetch) {
+	if len(fetches) > 0 {
+		go func() { _ = askHelper(helperRequest{Dir: m.dir, Fetch: fetches}) }() // it only saves time
+	}
+}
+
 // learner turns one mount's first requests into the next one's hints.
 type learner struct {
 	before, after map[string]hint

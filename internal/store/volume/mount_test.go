@@ -3,8 +3,10 @@ package volume
 import (
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -267,6 +269,25 @@ func TestWhatTwoWakesReadIsFetchedBeforeTheThirdAsks(t *testing.T) {
 	require.Eventually(t, func() bool {
 		var cached unix.Cachestat_t
 		return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &cached, 0) == nil && cached.Cache == 1
+	}, patience, poll)
+}
+
+func TestPathsAreLookedUpAheadOnAReplicaWithoutHints(t *testing.T) {
+	f := newFixture(t)
+	var paths []string
+	for i := range 3 * parallelFetches {
+		paths = append(paths, fmt.Sprint("file", i))
+		f.write(paths[i], nil)
+	}
+	require.NoError(t, f.Flush(t.Context()))
+	f.Abort()
+	f.store.setHints(nil)
+	f.mount(f.dir)
+	f.LookUpAhead(append(paths, "../outside"))
+	require.Eventually(t, func() bool {
+		f.fs.mu.Lock()
+		defer f.fs.mu.Unlock()
+		return slices.Equal(slices.Sorted(maps.Keys(f.fs.learner.after)), slices.Sorted(slices.Values(paths)))
 	}, patience, poll)
 }
 
