@@ -32,3 +32,18 @@ Only releases with masks are pooled. So an uploaded folder with 16 MiB of packag
 One bad block is now bad for every app that has the file. The first check that finds it voids the others' last checks, so the next sweep mends them all. Each gets a good copy from its archive or a peer, and is pooled again.
 A new release never takes a damaged entry, as the comparison fails: its own file becomes the entry. On a lone node, damage to a frame costs all those apps their archives, though not their files.
 
+## Measured
+
+`tidelab bench idle-next` builds Next.js 15 apps on three nodes, and counts folders and inodes too. One run each, of 2 apps and of 6, in MB on all nodes:
+
+| | `53947997` | Now |
+|---|---|---|
+| The first app | 1,998 | 1,714 |
+| Each further one | 1,895 | 302 |
+| … its releases: the pool's gain | 1,232 | 50 |
+| … the builder's cache, which no longer has the whole build | 501 | 168 |
+| … its images | 62 | 62 |
+| Each of 50, by that slope | 1,897 | 331 |
+
+The bound of 400 holds. The goal of 200 does only once the builder's cache has gone, after a week. Most of that cache is npm's downloads, which a build may write to, so they cannot be links.
+The archive's part of the gain, and what the frames cost in time and in packing, were not measured.

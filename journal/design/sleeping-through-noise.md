@@ -38,3 +38,27 @@ There is no switch. The time is a hundredth of `--idle`, so an owner who gives h
 
 `--refuse` is looked at where a request already reads the release to see whether it is a site. A second replica confirms a refusal, as for the health path, so the log is not loaded and nothing is written but the request's line.
 
+## Measured
+
+`tidelab bench noise`, with Node, Python and Go on three nodes, on four shared cores of a busy machine. The first run had 9 stacks with heaps of 64 MB, and 28, 36 and 36 requests. Two short ones had 6 of 128 MB and 9 of 16, with at most 9 requests of a kind.
+
+| | Awake, % | … in the short runs | MB written a request, on all nodes | In a year |
+|---|---|---|---|---|
+| 12 probes and crawls an hour | 1.6, and 4.0 for the worst app | 1.3, 0.8 | 5.3; 7.4, 6.1 | 0.5 to 0.8 TB |
+| A monitor each minute | 6.7 | 7.2, 7.0 | 4.2; 7.0, 6.2 | 2.1 to 3.6 TB |
+| A page that writes a row, each minute | 6.8 | 8.3, 6.7 | 7.9; 6.4, 7.6 | 3.3 to 4.0 TB |
+
+The bounds of 3% and 15% hold, and the goals of 1% and 5% do not. The worst app probably had a request during a save, after which the next try is 30 s later. No request failed. `53947997` was not run.
+
+A visitor's wake after the first run's noise had 44 faults on the disk and read 18.4 MB, against 48 and 17.3 before it. It took 71 ms against 48, and in the short runs 394 against 572 and 118 against 184, which says more of the machine's load.
+In a model of a process that gets 1,000 wakes of noise, the visitor's pages all stay. The guards were not measured one by one.
+
+**The cycle is [not cheaper](../bugs/open/short-cycle-writes-much.md) than any other.** It took 0.65 s of CPU on all nodes, in the last run alone. Nearly all of its bytes are the pages that changed and the manifests, on the home and again on the standby.
+
+| Idea | Why not |
+|---|---|
+| Keep the old image if noise changed no file | It would run twice, and repeat its random numbers |
+| Rebuild only the app for a robot | A client that is taken for one would wait longer |
+| Manifests as changes to the last | A new format on the wake's path. It is the next thing to try |
+
+**Wrong guess.** The scenario first reported negative CPU: it took the driver's time off a meter that had left it out already.

@@ -23,6 +23,7 @@ Only the choices were built, so the other ways have no measurements.
 The missing 5 ms a sleep are most likely the kill after the seal, which no record can have. So a wake that uses under 0.25 s is more than 2% short.
 
 **At scale.** One node on three cores of a busy machine held 25,000 apps, nearly all only registered. `top` took 204 to 254 ms in nine runs, and `usage` 35 to 105 ms in six, each with the client's start. More did not fit on the disk.
+Three nodes on two cores and a tmpfs then held 40,000 each, of which 20 had run. `top` took 1,057 to 1,722 ms in 15 runs, and `usage` 39 to 81 in 60. The epochs of 40 apps were the same afterwards. One such node alone answered `top` in 340 to 483 ms.
 An app with ten releases and two busy years first took 136 µs to rank, of which the book's decoding was 3: the releases took 90, and the calendar most of the rest. With a decoder for the few fields, and no calendar for rows before the window, it takes 57 µs (`BenchmarkRankingAnOldApp`).
 
 **An awake request,** through another node than its home, went from 275 allocations in the three nodes to 278, with the request log. Reads and writes stayed at 20.0, and CPU within the noise: 432 to 456 µs before, 421 to 455 after, in four rounds of 20,000.
