@@ -49,6 +49,8 @@ A BullMQ worker is known by the name of its connection, and its process by that 
 **Cost.** Such an app takes its memory all day. Rails 8 lists `solid_queue` in every new app, so those stay awake even if they have no job. The setting that starts it in Puma is source, which we do not read.
 An app with Sidekiq costs a second scan of its keys before a sleep, for sidekiq-cron's namespaces.
 
+[Some queues are now read](wake-for-work.md), and their apps sleep.
+
 **Limits.** A bare timer, a library that is on no list, and a manifest that an image lacks are not seen. Nor is one past four levels, 5,000 folders or 500 manifests of a language. A taker vouches for all else that its own line starts.
 After its node's death, an app with workers and `--redis volatile` waits for a request, as before.
 

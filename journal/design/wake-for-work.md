@@ -1,0 +1,53 @@
+# Wake for work: read more queues, and stay awake in doubt
+
+Topic: Saving and waking processes. An app with one of the queues below sleeps while the node can tell when its next job is due.
+
+**Problem.** [Timed work](timed-work.md) kept every app with such a queue awake all day, however few jobs it had.
+
+**Decision.** The dependency stays in the release's list, so the app is still revived after a crash or its node's death. It no longer keeps the app awake by itself.
+Each look must instead show that the library takes its jobs from the stack's own database or cache, and that nothing is in doubt. `status` names the doubt.
+
+## For all queues
+
+| Question | Option | Outcome |
+|---|---|---|
+| A job that is added between the last look and the freeze | Accept it, as for Sidekiq and BullMQ | The gap is up to 3 s while an app ends a collection, and the job would wait for a visitor |
+| | Call the sleep off | Not built. A drain cannot be called off, so it needs a second way too |
+| | Look again under the frozen app, and seal a wake | Chosen. In doubt the wake is a second later |
+| A job that begins while the stack waits for its turn to be saved | Look again after a wait of 8 s | Chosen, only for apps with jobs, since the look holds the turn |
+| A job that is a minute overdue | Give it up, as for BullMQ | Its worker may poll every 5 minutes |
+| | Stay awake | Chosen. A dead-letter queue that nobody reads keeps its app awake, as all were before |
+| A job that is added through a tunnel | Wake the app with the tunnel | Chosen. It used to be awake, and no look comes while a tunnel is open |
+| The home has died | The others ring after 3 s, as for a cron line | With the rounding to seconds that left 1 s of the 5 for a takeover |
+| | After 0.5 s | Chosen. They rang anyway, since an open epoch proves nothing |
+
+## pg-boss
+
+One statement reads a running job and the first that waits, in each schema that has pg-boss's type and tables. The session has the role `app`, is read-only, and has only the catalog in its path.
+The role for backups would get in beside a full pool, but it bypasses row security, and a table's types and policies can run the tenant's code.
+
+| Question | Option | Outcome |
+|---|---|---|
+| When has a rule been served? | Once `cron_on` has passed its time | Dropped at the design. pg-boss adds its own estimate of the clocks' skew, so a look just after the time can miss the rule, which a sleep would then skip |
+| | When its window of 60 s is over | Chosen. A rule costs a minute awake |
+| Rules that two parsers read differently | Stay awake | For `L`, `#`, a step in weekdays, RRULE, no zone, and for two hours after a zone changes its clocks |
+| Which lines take jobs? | By their queries | Every instance polls for its own cron queue with the same statement, so a clock that only sends looks like a worker |
+| | By a session, if all lines are named `worker...` | Chosen |
+
+## Figures
+
+Milliseconds late, with `--idle 3s`, on four cores of a machine with a load of over 100. Each is one run.
+
+| Library | A job delayed by 100 s | By 45 s | By 45 s, home killed 1 s before | A rule |
+|---|---|---|---|---|
+| pg-boss 10.0.0, 10.4.2, 11.1.2, 12.45.0 | 1,012 to 1,592 | 1,414 | 1,270 | 3,441 to 7,504 |
+
+A rule's job passes through two of pg-boss's own polls.
+
+## Limits
+
+Solid Queue is not read: no source that could be reached has the gem, and nothing was added that could not be run.
+A bare timer beside one of these libraries used to run only because the library kept the app awake. A second instance of a library that talks to a server elsewhere is not seen, unless it has a line of its own.
+A sleep on order still freezes a job for 10 s, which a shorter lease does not outlast.
+
+**Tests.** `test/e2e/long_wake_for_work_test.go` runs the libraries. `internal/host/agenda_pgboss_test.go` has the doubts and the last look.
