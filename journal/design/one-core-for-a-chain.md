@@ -80,8 +80,9 @@ Other scenarios, in turn on those machines, show no clear change:
 
 On two cores that are always busy, escorts neither gain nor cost. Four pairs of a shortened `small` ran side by side on a noisy machine, 192 wakes each. With escorts the mean was 270 and 15 were late, the slowest at 1,648 in a stall of the machine; without, 263 and 18, the slowest at 743.
 
-**A storm is not shown to be unharmed.** Of three pairs of `mixed-storm --quick`, the host spoiled four runs. The two worst were those with escorts, at a p50 of 313 and 405 with 35 and 57 s of steal in a storm, and one refused 76 next requests. The spoiled ones without had 229 and 93, with 19 and 8 s.
+**Storms give mixed evidence.** Of three pairs of `mixed-storm --quick`, the host spoiled four runs. The two worst were those with escorts, at a p50 of 313 and 405 with 35 and 57 s of steal in a storm, and one refused 76 next requests. The spoiled ones without had 229 and 93, with 19 and 8 s.
 The two calm runs had different seeds: p50 72 and p99 204 before, and 82 and 221 with escorts, on a slower disk.
+So we switched escorts and the higher pressure on and off every 2.7 s within one run of smaller storms, on four cores of a machine with much steal. On, 172 wakes had a p50 of 211 and a p90 of 525, and 19 were late. Off, 150 had 246 and 652, and 23 were late.
 
 ## What an app can see
 
