@@ -34,6 +34,8 @@ So two of the three suspicions were wrong at the median. The time went to the ti
 
 **Not built.** Passing the request on before a connected PostgreSQL is rebuilt would hide the rest of that rebuild behind the app's faults. But if its image then failed, the request would meet a dead connection, for a gain of 2 ms at the median.
 
+[A later trace](beside-the-faults.md) found that leading the threads in and looking at the servers took as much as the timers' faults.
+
 **Left.** The 17 ms that [earlier fixes added](../runs/cost-since-62b2aab3.md) to a storm's median were not traced: no lone wake shows a step of that size. The table was not measured again on a quiet machine.
 A JVM with a heap of 48 MB has 140 MB of pages, and is loaded whole. Beside a swamped disk that took 1.2 s, and nothing turns such a load into paging once it has begun.
 Ruby's and Java's minor collections still fall into some wakes.

@@ -22,4 +22,4 @@ That is 1 ms on a calm machine. A busy host takes milliseconds to run a halted c
 | The request is held for | 29 → 30 | 33 → 32 | 30 → 30 | 106 → 85 | 99 → 108 | 108 → 102 |
 | … on average | | | | 128 → 89 | 125 → 108 | 109 → 99 |
 
-So it shows in the whole only with steal. The engine's tests compare each thread's processors before and after a sleep.
+So it shows in the whole only with steal. `TestSettingsAreKept` compares the threads' processors before and after a sleep.
