@@ -92,6 +92,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [timed-work](design/timed-work.md) | An app with a scheduler library, or a worker of an unknown queue, does not sleep until its owner says that it may. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
+| Speed under load | [beside-the-faults](design/beside-the-faults.md) | Where "timers" and "running" go, by traces of full-size wakes, and what was cut. Most of the unexplained time is the way into and out of each fault. Stands: yes. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
