@@ -92,6 +92,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [timed-work](design/timed-work.md) | An app with a scheduler library, or a worker of an unknown queue, does not sleep until its owner says that it may. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
+| Speed under load | [beside-the-faults](design/beside-the-faults.md) | Where "timers" and "running" go, by traces of full-size wakes, and what was cut. Most of the unexplained time is the way into and out of each fault. Stands: yes. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
@@ -266,6 +267,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
+| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 4 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
 | [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay for up to ten minutes on a home that is short of disk, where its writes fail. | open |
