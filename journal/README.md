@@ -91,6 +91,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [time-asleep](design/time-asleep.md) | The monotonic clock counts a sleep; children resume first, and the first request waits for the timers that fell due. Stands: yes. |
 | Saving and waking processes | [timed-work](design/timed-work.md) | An app with a scheduler library, or a worker of an unknown queue, does not sleep until its owner says that it may. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
+| Saving and waking processes | [wake-for-work](design/wake-for-work.md) | An app with one of the queues below sleeps while the node can tell when its next job is due. |
 | Speed under load | [awake-path](design/awake-path.md) | An awake request no longer takes the log's lock or builds a wake's trace. Neither won back the rate that empty requests have lost since `193cba1`. |
 | Speed under load | [beside-the-faults](design/beside-the-faults.md) | Where "timers" and "running" go, by traces of full-size wakes, and what was cut. Most of the unexplained time is the way into and out of each fault. Stands: yes. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
