@@ -34,6 +34,19 @@ The role for backups would get in beside a full pool, but it bypasses row securi
 | Which lines take jobs? | By their queries | Every instance polls for its own cron queue with the same statement, so a clock that only sends looks like a worker |
 | | By a session, if all lines are named `worker...` | Chosen |
 
+## RQ
+
+One more scan reads every key under `rq:`. A kind that is not on the list keeps the app awake, which stands in for a schema version.
+Under the frozen app the node does not scan again. It compares Redis's count of `LPUSH`, `RPUSH` and `ZADD` with that before the look.
+
+Three things run out in a sleep. All were found by reading RQ, and the tests sleep past each.
+
+| What | Harm | Answer |
+|---|---|---|
+| The worker's record, after 8 minutes | It comes back with a heartbeat and no pid, so the app would never sleep again | A worker is known by the name of its connection |
+| The scheduler's lock, after 61 s | Its holder never checks it. A second worker takes it at the wake, and both may queue a job | An app with a lock and two workers stays awake |
+| The socket's timeout, 10 s after that of its `BLPOP` | The worker may leave with status 0. In its first 10 s that counts as finished, for good | The app stays awake until its workers would be started again |
+
 ## Figures
 
 Milliseconds late, with `--idle 3s`, on four cores of a machine with a load of over 100. Each is one run.
@@ -41,8 +54,9 @@ Milliseconds late, with `--idle 3s`, on four cores of a machine with a load of o
 | Library | A job delayed by 100 s | By 45 s | By 45 s, home killed 1 s before | A rule |
 |---|---|---|---|---|
 | pg-boss 10.0.0, 10.4.2, 11.1.2, 12.45.0 | 1,012 to 1,592 | 1,414 | 1,270 | 3,441 to 7,504 |
+| RQ 1.13.0, 2.4.1 | -211, 307 | -576 | 664 | |
 
-A rule's job passes through two of pg-boss's own polls.
+A rule's job passes through two of pg-boss's own polls. RQ rounds a job's time down to the second. The two runs of 45 s are of pg-boss 12.45.0 and RQ 1.13.0.
 
 ## Limits
 
@@ -50,4 +64,4 @@ Solid Queue is not read: no source that could be reached has the gem, and nothin
 A bare timer beside one of these libraries used to run only because the library kept the app awake. A second instance of a library that talks to a server elsewhere is not seen, unless it has a line of its own.
 A sleep on order still freezes a job for 10 s, which a shorter lease does not outlast.
 
-**Tests.** `test/e2e/long_wake_for_work_test.go` runs the libraries. `internal/host/agenda_pgboss_test.go` has the doubts and the last look.
+**Tests.** `test/e2e/long_wake_for_work_test.go` runs the libraries. `internal/host/agenda_pgboss_test.go` and `agenda_rq_test.go` have the doubts and the last look.
