@@ -47,6 +47,19 @@ Three things run out in a sleep. All were found by reading RQ, and the tests sle
 | The scheduler's lock, after 61 s | Its holder never checks it. A second worker takes it at the wake, and both may queue a job | An app with a lock and two workers stays awake |
 | The socket's timeout, 10 s after that of its `BLPOP` | The worker may leave with status 0. In its first 10 s that counts as finished, for good | The app stays awake until its workers would be started again |
 
+## Celery
+
+A worker acknowledges a task as it begins, so a task that runs and only waits shows in no key.
+
+| Option | Outcome |
+|---|---|
+| Look at what the pool's processes wait in | Not built. It is a guess, and says nothing of threads or gevent |
+| Listen to the workers' heartbeats | Not built. Each look would take 2 s, and `--without-heartbeat` is common |
+| Ask them, as `celery inspect` does | Chosen. `PUBLISH` says how many must answer. The answers pass through the list `tidewell.celery.replies`, so the node's user gained `PUBLISH` and `BRPOP` |
+| Read a held task's ETA from `unacked`, and wake for it | Not built. After an hour its worker would queue it again beside its own copy. And a worker that boots on another node gets it only after that hour |
+
+So Celery sleeps only while it holds nothing. Beat is known by a worker's settings or a command line, since it leaves nothing in Redis.
+
 ## Figures
 
 Milliseconds late, with `--idle 3s`, on four cores of a machine with a load of over 100. Each is one run.
