@@ -16,7 +16,7 @@ For part of the time the machine had 40% steal, which showed which steps a busy 
 | A new session of PostgreSQL: Node's, and every app's after a boot | 620 faults, 20 of them the pager's | 7 to 11 of CPU | 305 new pages, 235 on its program's files and 80 copies. An open session needs 2 to 3 ms. Six at once take 10 each, side by side |
 | … its requests to the volume, without hints | 24 | 3 | With hints 5: the row and the commit |
 | Resuming a server that the app had no connection to | | 2 for PostgreSQL, 3 for Redis | |
-| First writes to pages that are there | 110 to 1,400 | Under 3 | Each lifts a write protection, and copies nothing |
+| First writes to pages that are there | 110 to 1,400 | Under 3 | Most only lift a write protection. A JVM differs: [see below](#java-and-ruby) |
 | Pages of the app's own files | 3 to 80 faults | Under 1 | They are mapped ahead, except in the first wake |
 | The commit | 3 requests to the volume | 1.5 to 3 | The first write takes 0.5. The claim has opened the connections |
 | The app's own work, on cold processor caches | | 9 to 16 of CPU | With the kernel's share of the faults |
@@ -40,6 +40,19 @@ So new connections were the second cause, and first touches hardly one.
 | The paths that a rebuild will open on a volume are looked up eight at a time. Hints came only with the second or third wake after a boot, and a standby has none | With steal and no hints, 12 wakes a side: PostgreSQL's tasks took 65 → 62 ms beside Python and 72 → 62 beside Go, whose request waited 15 → 0.3 for them. Python's rebuild hides them |
 | A cell's processes are listed without a `stat` of each of the kernel's files | The look took 2.6 to 4.9 ms, and then 1.7 to 4.1. Not in turns |
 | No look at all if the stack's loopback has carried no packet since the app resumed, and the sleep cut off no query. The database's image says whether a statement ran | Calm, 10 a side: 2.6, 1.7 and 2.9 ms → 0 for Node, Python and Go. The request was held 26 → 23, 31 → 27 and 25 → 23 |
+
+## Java and Ruby
+
+The first request after a boot and a rest, with 512 MB, on a busy machine. Nothing was changed for them.
+
+| | The wake, ms | The same request after a restart, awake | Collections in its log |
+|---|---|---|---|
+| Java | 625 under the profiler; 401 to 462 in six wakes with neither that nor a rest | 217 | None in that wake, nor in the next three |
+| Ruby | 285, with a boot of Redis | 43 | None in those four wakes |
+
+So Java's is no chore. Its request's thread computed for 415 ms, four fifths of it in user mode, loading classes and interpreting them. A rest cannot cure that; only loading the classes that an earlier boot needed would.
+A ninth went to first writes of new memory. The pager fills that with the shared page of zeros, so each write replaces a page, and interrupts the cores on which the compilers run.
+Filling 32 real pages in place of 128 shared ones showed no gain: 378 to 502 ms, and once 1,233 with 836 MB read.
 
 ## What lost, or was not built
 

@@ -90,4 +90,4 @@ One more round ran while a node was paused.
 |---|---|---|
 | Hosts that are short of processors | The same six requests take twice the processor time there, and 716 ms at the median. A request to an awake stack took up to 976 ms | Choose among more than two nodes, and move awake stacks off such a host. Record the node that answered, with its steal |
 | Six requests after a boot | 380 to 470 ms on calm machines, with 950 to 1,550 reads in a row | Only a prediction of the app's own records would cut those |
-| The median, at three times the limit | "Running" is 57 ms, where an awake request takes 23 | Break it down: new connections, and first touches of pages that are already there |
+| The median, at three times the limit | "Running" is 57 ms, where an awake request takes 23 | [Traces](../design/beside-the-faults.md) put most of that in the way into and out of each fault |

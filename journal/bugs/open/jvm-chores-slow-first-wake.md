@@ -10,7 +10,7 @@ Found by the tester of time asleep, a model. It came with [counting that time](.
 
 **Fix.** A part that is saved before its first request now has [a working set](../../design/after-a-boot.md) with what its timers touch. After a renewal, with 384 MB and a load of about 70, two such wakes waited 6 and 8 ms for the timers, against 65 and 64.
 
-**What remains.** A JVM that had requests has only their pages, and its chores' as a doubtful guess. Those two wakes still took 580 and 669 ms, with 160 to 210 in faults. We take the rest for the loading of classes, which a first request pays awake too.
+**What remains.** A JVM that had requests has only their pages, and its chores' as a doubtful guess. Those two wakes still took 580 and 669 ms, with 160 to 210 in faults. [A profile](../../design/beside-the-faults.md#java-and-ruby) shows that the rest is the loading of classes, which a first request pays awake too.
 
 **Test.** `TestAMonthAsleepCountsAndIsNotReplayed` holds a JVM's wakes to 500 ms, as a race. It showed only at a load of 170, where other wakes are late too, so that cannot tell this cause from the others. `tidelab bench variety` reports the wait as `timers`.
 
