@@ -41,6 +41,23 @@ So new connections were the second cause, and first touches hardly one.
 | A cell's processes are listed without a `stat` of each of the kernel's files | The look took 2.6 to 4.9 ms, and then 1.7 to 4.1. Not in turns |
 | No look at all if the stack's loopback has carried no packet since the app resumed, and the sleep cut off no query. The database's image says whether a statement ran | Calm, 10 a side: 2.6, 1.7 and 2.9 ms → 0 for Node, Python and Go. The request was held 26 → 23, 31 → 27 and 25 → 23 |
 
+### On a quiet machine
+
+`de064b76` and `54bb31ea` ran in turn on 32 cores, over plain HTTP. So this has the leading on one core, the lookups and the cheaper listing, and also the hints at first sight that were taken out again. It has neither the head start nor the look that is left out.
+
+| ms | Before | After |
+|---|---|---|
+| `lone`, 36 wakes with 256 MB and open connections: p50 | 52.4, 56.3, 51.1 | 48.2, 53.4, 54.5 |
+| … slowest | 75, 79, 78 | 61, 109, 135 |
+| … mean `timers` | 10, 10, 10 | 7, 8, 8 |
+| … mean wait for the servers | 8, 8, 7 | 9, 8, 7 |
+| … the disk's 4 KiB read, µs | 90, 103, 89 | 112, 155, 152 |
+| `small`, 15 wakes on two cores: p50 | 145, 305, 159 | 176, 195, 168 |
+| … slowest | 305, 772, 508 | 309, 709, 444 |
+
+So only the timers' gain shows, and the lookups' does not. With eight cores, PostgreSQL's rebuild outlasts a small working set by 8 ms, which is now the longest wait before the request.
+Its chain is the libraries' opening (2.4 ms), their mapping (2.3) and five forks in a row (4.5). Siblings that fork each other would save about 1.5.
+
 ## Java and Ruby
 
 The first request after a boot and a rest, with 512 MB, on a busy machine. Nothing was changed for them.
