@@ -22,13 +22,12 @@ const (
 	// A wake that was let in takes so many requests with it that come together, whatever the backlog: half a page is no answer.
 	pageLoadRequests = 8
 	// A hold leaves time for a heavy request, beside two others, to end within answerWithin. So
-	// a fast disk holds for about 3 s, which outlasts an app's full collection.
+	// a fast disk holds for about 3 s, which outlasts an app's full collection, and a slow one for leastHold.
 	answerWithin = 4 * time.Second
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
-	// A slow disk holds for leastHold, after which a heavy request still ends within 5 s. Those held take nothing from the disk.
-	leastHold = 2 * time.Second
-	// fullFor is how long a disk that was full is taken to be what those held wait for.
-	fullFor = time.Second
+	leastHold    = time.Second
+	// On that slow disk, a wake that was held for leastWakeHold still ends a heavy request within 5 s.
+	leastWakeHold = 2 * time.Second
 	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
 	// So do those on a disk that is neither full nor too slow to page from, which wait for their own app: a refusal would free nothing.
 	stallHold = 3*time.Second - recheckEvery
@@ -155,7 +154,7 @@ func (d *disk) openDoor(now time.Time) {
 	if full {
 		d.fullAt = now
 	}
-	if now.Sub(d.ownSpeed.stalledAt) < stallHold || now.Sub(d.fullAt) > fullFor && d.timeFor(usualWakeCost, now) < SlowDisk {
+	if now.Sub(d.ownSpeed.stalledAt) < stallHold || now.Sub(d.fullAt) > leastHold && d.timeFor(usualWakeCost, now) < SlowDisk {
 		longestHold = max(longestHold, stallHold)
 	}
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
@@ -165,7 +164,7 @@ func (d *disk) openDoor(now time.Time) {
 			d.letIn(c, now)
 			c.outcome <- nil
 			full = d.isFull(now)
-		case waited >= longestHold:
+		case waited >= longestHold && (!c.wake || waited >= leastWakeHold):
 			c.demand.refusedAt = now
 			c.outcome <- fmt.Errorf("%w: the disk had no room for %v", ErrBusy, waited.Round(time.Millisecond))
 		default:

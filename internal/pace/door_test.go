@@ -91,7 +91,7 @@ func TestNothingWaitsPastFiveSecondsOnASwampedDisk(t *testing.T) {
 				}
 				tr.sending.Wait()
 				require.Less(t, slices.Max(tr.answered), 4*time.Second)
-				require.LessOrEqual(t, slices.Max(tr.refused), 3*time.Second)
+				require.LessOrEqual(t, slices.Max(tr.refused), 3*leastHold)
 				require.Greater(t, len(tr.answered), 200, "the disk can serve 300 light ones")
 			})
 		})
@@ -185,22 +185,6 @@ func TestASlowDiskRefusesNoWakeThatItCanAnswerInTime(t *testing.T) {
 		}
 		tr.sending.Wait()
 		require.Empty(t, tr.refused)
-	})
-}
-
-func TestASlowDiskRefusesNoNextRequestThatItCanAnswerInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		tr := newTraffic(t, 3000)
-		for range 3 { // 12 wakes, and two more requests to each: 2.4 s of the disk
-			for i := range 12 {
-				tr.send(strconv.Itoa(i), 200)
-				time.Sleep(time.Millisecond)
-			}
-			time.Sleep(200 * time.Millisecond)
-		}
-		tr.sending.Wait()
-		require.Empty(t, tr.refused)
-		require.Less(t, slices.Max(tr.answered), 3*time.Second)
 	})
 }
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -60,9 +61,12 @@ func (x *exchange) noteWake(origin, timing string) {
 	if origin != "" && x.wake != "cold" {
 		x.wake = origin
 	}
-	if timing != "" && !strings.Contains(x.timing, timing) {
-		x.timing = strings.TrimPrefix(x.timing+", "+timing, ", ")
+	if timing == "" {
+		return
 	}
+	known := strings.Split(x.timing, ", ")
+	steps := slices.DeleteFunc(strings.Split(timing, ", "), func(step string) bool { return slices.Contains(known, step) })
+	x.timing = strings.TrimPrefix(strings.Join(append(known, steps...), ", "), ", ")
 }
 
 func (x *exchange) report(outcome Outcome) {
