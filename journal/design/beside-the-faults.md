@@ -82,6 +82,6 @@ Filling 32 real pages in place of 128 shared ones showed no gain: 378 to 502 ms,
 | Hand the app a session that has logged in already | About 8 ms. It would be there for `DROP DATABASE` to trip over, and have the role's settings of an earlier moment |
 | `READDIRPLUS` for the open files | It would change every listing of every app |
 
-**Left.** A session that a pool closes at the wake counts as at work until it has ended. We take that for the 465 ms, and two holds of 171 and 309 under steal did wait for a session.
+**Left.** A session that a pool closes at the wake counts as at work until it has ended. We take that for the 465 ms, and two holds of 171 and 309 under steal did wait for a session. [That wait stays](../runs/three-unseen-apps.md#the-session-that-a-pool-closes).
 
 **Tests.** `TestAWakeLooksAtTheServersOnlyIfTheyMayOweAnAnswer` and `TestPathsAreLookedUpAheadOnAReplicaWithoutHints`.
