@@ -1,10 +1,14 @@
 package faults
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/app"
 	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
@@ -33,4 +37,30 @@ func TestCallsThatADrainOvertakesFindTheNewHome(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestATunnelThatAMoveOvertakesFindsTheNewHome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	home, other := c.Nodes[0], c.Nodes[1]
+	a := deployTenant(t, c, "tally", home)
+	arrived, api, opened := c.Arm(home, "api.at-home", "wait"), c.API(home), make(chan error, 1)
+	go func() {
+		cache, err := api.Dial(c.Context(), a.name, app.Cache)
+		if err == nil {
+			err = errors.Join(askRedis(cache), cache.Close())
+		}
+		opened <- err
+	}()
+	arrived.Await()
+
+	claiming := c.Arm(other, "wake.claiming", "wait")
+	moved := a.beginMove(other)
+	claiming.Await()
+	arrived.Release()
+	assert.Never(t, func() bool { return len(opened) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "it ended while the stack had no home")
+	claiming.Release()
+	require.NoError(t, <-opened)
+	require.NoError(t, moved())
+	require.Equal(t, 1, a.read(home).Cache, "the cache is kept")
 }

@@ -3,12 +3,14 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
@@ -37,7 +39,9 @@ func (a *API) tunnel(w http.ResponseWriter, call stackCall) error {
 	waking, cancel := context.WithTimeout(call.Context(), wakeTimeout)
 	defer cancel()
 	pass, err := a.Stacks.Admit(waking, stack.Ask{ID: call.id, Wake: part, Cause: causeTunnel})
-	if err != nil {
+	if errors.Is(err, stack.ErrUnavailable) && route.Passing(err) { // the stack has left since it was woken here
+		return &stack.Elsewhere{}
+	} else if err != nil {
 		return err
 	}
 	defer pass.Done()
