@@ -274,11 +274,11 @@ inside the app. The 8 requests had been forwarded; the client gave up on them af
 | `cache-order` | No call finds less than one that ended before it began, and an emptied cache's contents never return. |
 | `cache-kept` | It may be found empty only after a fault. |
 | `cache-durable` | With `--durable-redis` it may never be found empty, and `cache-order` misses none of its writes. |
-| `memory-kept` | The app draws a number when it boots. Within one release it may change only after a fault. |
+| `memory-kept` | The app draws a number when it boots. Within one release it may change only after a fault, or a deploy that was cut off. |
 | `images` | A serial number in the app's memory never repeats. The app and Redis verify stamped data on each call, and the app that pages it has discarded hold zeros. |
 | `releases` | Each answer names its release. An open WebSocket has the old one's 30 s. |
 | `drains` | Each stack's replicas are listed when the drain returns. |
-| `moves` | That replica is asked for the home when the move returns. |
+| `moves` | That replica is asked for the home when the move returns. If it fails, both nodes are asked for their platforms. |
 | `backups` | It holds a row for each step of each counter, and every write that was acknowledged before. |
 | `points` | With `--rewind-every`, one more app is marked and rewound under writes, and then read in full with `pg_amcheck`. |
 | `names` | Two more apps trade a domain and are destroyed in turn. Every node is then asked who answers. |

@@ -70,12 +70,24 @@ func (d *driver) move(ctx context.Context, via *entrance, s *stack, draw int) {
 	order := &history.Order{Verb: history.Move, Target: s.name, To: to.Name}
 	_ = d.order(order, func() error {
 		if err := via.api.Move(ctx, s.name, to.Name); err != nil {
+			order.Unlike = via.areUnlike(ctx, status.Owner, to.Name)
 			return err
 		}
 		status, err := to.api.Status(ctx, s.name)
 		order.Home = status.Owner
 		return err
 	})
+}
+
+// areUnlike reports whether two nodes are known to differ in their kernels or processors.
+func (e *entrance) areUnlike(ctx context.Context, a, b string) bool {
+	nodes, _ := e.api.Nodes(ctx, client.NodeQuery{})
+	nodes = slices.DeleteFunc(nodes, func(n client.Node) bool { return n.Name != a && n.Name != b })
+	if len(nodes) != 2 || nodes[0].Machine == nodes[1].Machine {
+		return false
+	}
+	both, err := e.api.Checkup(ctx, []string{nodes[0].ID, nodes[1].ID})
+	return err == nil && both.Nodes[0].Silence+both.Nodes[1].Silence == "" && both.Nodes[0].Platform.Traits != both.Nodes[1].Platform.Traits
 }
 
 // orderDrains empties one node at a time, and lets it fill again.

@@ -99,6 +99,14 @@ func (s *script) deploy(release string) {
 	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Deploy, Target: stack, Release: release})
 }
 
+func (s *script) bootAfterDeployBesideFault(failure string) {
+	s.Replicas = map[string][]string{stack: {"n0", "n1", "n3"}}
+	s.fault(history.Kill, 20*time.Second, "n2")
+	s.deploy("b")
+	s.Orders[0].Error = failure
+	s.call(witness.Read).Reply.Arrival.Boot++
+}
+
 func (s *script) backUp(count, rows int64) {
 	saved := &history.Saved{Counts: map[int64]int64{0: count}, Rows: map[int64]int64{0: rows}}
 	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Backup, Target: stack, Saved: saved})
@@ -267,6 +275,17 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			c := s.call(witness.Read)
 			c.Channel, c.Opened = history.WebSocket, opened
 		}, broken(check.Releases)},
+		"an app that boots again after its deploy's entry was lost": {func(s *script) { s.bootAfterDeployBesideFault("timeout") }, nil},
+		"an app that boots while other stacks' nodes are away":      {func(s *script) { s.bootAfterDeployBesideFault("") }, broken(check.MemoryKept)},
+		"a move that another platform cannot take": {func(s *script) {
+			o := s.move()
+			o.Error, o.Unlike = "the images cannot run there", true
+		}, nil},
+		"a move that the same platform cannot take": {func(s *script) { s.move().Error = "the images cannot run there" }, broken(check.Moves)},
+		"a move to another platform that failed for nothing": {func(s *script) {
+			o := s.move()
+			o.Error, o.Unlike = "timeout", true
+		}, broken(check.Moves)},
 		"a drain that left a replica": {func(s *script) {
 			s.Orders = append(s.Orders, &history.Order{Verb: history.Drain, Target: "n0", Left: s.Stacks})
 		}, broken(check.Drains)},

@@ -3,10 +3,14 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell/internal/lab/chaos/history"
 )
+
+// cannotRun is in the one refusal that another platform excuses.
+const cannotRun = "cannot run there"
 
 // checkMoves wants a move to succeed, and to leave the stack where it was sent, unless something
 // else wanted the stack meanwhile. The other checks hold a move to all that a sleep must keep.
@@ -19,7 +23,7 @@ func checkMoves(r *run, v *Verdict) {
 		if o.Error == "" {
 			returned++
 		}
-		if r.disturbed(o.Span) || r.contested(o) {
+		if r.disturbed(o.Span) || r.contested(o) || o.Unlike && strings.Contains(o.Error, cannotRun) {
 			continue
 		}
 		if v.Cases++; o.Error != "" {

@@ -31,9 +31,10 @@ func checkMemoryKept(r *run, v *Verdict) {
 }
 
 // cutDeploys returns those that may have stopped the old version, which then boots again.
+// A fault cuts a deploy off even if it takes only the node that was called, which may hold no replica.
 func (r *run) cutDeploys(stack string) (spans []history.Span) {
 	for _, o := range r.Orders {
-		if o.Cut && o.Target == stack {
+		if lost := o.Verb == history.Deploy && o.Error != "" && r.disturbed(o.Span); o.Target == stack && (o.Cut || lost) {
 			spans = append(spans, history.Span{Start: o.Start, End: o.End.Add(arrivalTime)})
 		}
 	}

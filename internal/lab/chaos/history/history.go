@@ -172,6 +172,8 @@ type Order struct {
 	// To is where a move was to take the stack, and Home is where that node then said that it was.
 	To   string `json:"to,omitempty"`
 	Home string `json:"home,omitempty"`
+	// Unlike says that a move failed between two platforms.
+	Unlike bool `json:"unlike,omitempty"`
 	// Answered lists the releases that answered at a host once it had been pointed.
 	Answered []string `json:"answered,omitempty"`
 	Saved    *Saved   `json:"saved,omitempty"`
