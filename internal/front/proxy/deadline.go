@@ -15,9 +15,6 @@ const (
 	refusalTime = 4900 * time.Millisecond
 	// overdueTime is how much longer a request is held once it is too late to refuse it. That outlasts a takeover and a boot.
 	overdueTime, overdueGap = 15 * time.Second, 250 * time.Millisecond
-	// A node counts as starved by what its stalls exceed busyStall. It may lose
-	// the processor stallsPerRefusal times between a deadline and its 503.
-	busyStall, stallsPerRefusal = 100 * time.Millisecond, 16
 )
 
 // queueTime returns how long ago the kernel got the last byte on a request's connection. On a node
@@ -28,20 +25,20 @@ func queueTime(r *http.Request) time.Duration {
 }
 
 // hold returns the context of a request that may wait for its app until it is as old as limit.
-func (x *exchange) hold(limit, stall time.Duration) (context.Context, context.CancelFunc) {
+func (x *exchange) hold(limit time.Duration, lately stalls) (context.Context, context.CancelFunc) {
 	x.queued = queueTime(x.r)
 	if freed := socketOf(x.r).freed.Load(); freed != nil { // a pipelined request has waited for its turn, not for this node
 		x.queued = min(x.queued, time.Since(*freed))
 	}
-	x.stall = min(stall, holdTime/4)
-	return context.WithDeadline(x.r.Context(), x.holdEnd(limit, stall))
+	x.stall = min(lately.worst, holdTime/4)
+	return context.WithDeadline(x.r.Context(), x.holdEnd(limit, lately.reserve))
 }
 
 // holdEnd leaves a starved node some of the time for the refusal, but half of what is left is always used.
-func (x *exchange) holdEnd(limit, stall time.Duration) time.Time {
+func (x *exchange) holdEnd(limit, reserve time.Duration) time.Time {
 	limit -= x.queued
 	// A node that was this slow to begin will be as slow to refuse.
-	reserve := max(x.queued, stallsPerRefusal*(stall-busyStall))
+	reserve = max(reserve, x.queued)
 	return x.began.Add(limit - min(reserve, max(limit/2, 0)))
 }
 
@@ -52,7 +49,7 @@ func (p *Proxy) cutShort(hold context.Context, x *exchange) (_ context.Context, 
 	}
 	ctx, cancel := context.WithCancel(hold)
 	timer := time.AfterFunc(time.Until(x.holdEnd(holdTime, holdTime)), func() {
-		for time.Now().Before(x.holdEnd(holdTime, p.lateness.recent())) && wait.For(ctx, latenessSampleGap) {
+		for time.Now().Before(x.holdEnd(holdTime, p.lateness.recent().reserve)) && wait.For(ctx, latenessSampleGap) {
 			p.lateness.sample()
 		}
 		cancel()

@@ -23,6 +23,10 @@ func TestAStarvedNodeRefusesSoonerForAWhile(t *testing.T) {
 		node.note(100 * time.Millisecond)
 		require.Equal(t, holdTime, held(), "a busy node is not a starved one")
 		node.note(175 * time.Millisecond)
+		require.Equal(t, 4425*time.Millisecond, held(), "nor is one that has stalled once")
+		for range 2 * stallsPerRefusal {
+			node.note(175 * time.Millisecond)
+		}
 		require.Equal(t, 3300*time.Millisecond, held())
 		node.note(time.Minute)
 		require.Equal(t, holdTime/2, held())
