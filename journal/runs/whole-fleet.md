@@ -1,6 +1,6 @@
 # The whole fleet
 
-Topic: Tests and measurements. 15,000 stacks woke within a minute on 3,000 nodes with 400,000 apps: no write was lost with 13 machines killed, and p99 was 923 ms, or 1,755 with the kill. Stands: yes.
+Topic: Tests and measurements. 15,000 stacks woke within a minute on 3,000 nodes with 400,000 apps: no write was lost with 13 machines killed, and p99 was 923 ms, or 1,755 with the kill. Stands: yes; fleet-strict is a later run, on stricter terms.
 
 One run of `7103f8ea`, by [the recipe](fleet-recipe.md), after [four smaller questions](fleet-questions.md). [Its figures](#the-figures-in-full) are below. It held 250 machines for 22 minutes, or 450 core-hours; the smaller runs took 197.
 **Only 15,711 apps had started:** 8,250 stacks with a heap of 16 MB, 4,500 with 32 and 2,250 with 64, and 711 test stacks. Processors differ by up to a factor of two between machines, and the tunnels' speed between runs.

@@ -23,3 +23,6 @@ For a release that has never run no rule can do better: at 4.5 s it looks like o
 **Tests.** `TestARequestWaitsOutAPlannedHandOver` and `TestAHandOverIsReportedWhileItHoldsRequestsAndHasAQuorum`. `load/slow_boot_refuses.py` in `test/known` shows what is open, and is expected to fail.
 
 **Seen again.** One of three storms that measured [what the fixes cost](../../runs/what-the-fixes-cost.md) refused 11 of the 749 requests that followed wakes. `5369cf9` refused none of 2,237. The likely cause is [a stall of the disk](../fixed/disk-stall-refuses.md), which is fixed.
+
+**On [the fleet](../../runs/fleet-strict.md#what-fell-short),** 44 requests got 502 while stacks were being made, with no fault in force: "the app's other replicas do not answer". Most came within 20 s of 3,000 nodes' joining, on machines that booted ten stacks at once on four cores.
+Whether those replicas were starved or did not yet know their new peer was not found. None came in a storm.

@@ -22,7 +22,10 @@ A quick route that turns slow adds up to eight requests to the queue, once.
 
 **Left.** Slower routes, and quick ones that are new while slow ones keep taking the tries. A wider rule would take a short queue's answers for quick.
 
-**Not checked.** No storm was run again, so the wait for pages has only the proxy's test. Reads of files are not counted.
+**Seen again.** [The fleet's second run](../../runs/fleet-strict.md#what-fell-short) refused nothing for this reason without faults. With them, four busy stacks had 299 requests refused, 2 to 8 s after their wakes.
+One had 228, most of them in one instant after it had answered nothing for 2.7 s. It had lost a replica, so each commit needed both others. On the homes of the other three, connections to the app timed out. What the apps waited for was not recorded.
+
+**Not checked.** The wait for pages has only the proxy's test. Reads of files are not counted.
 
 **Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`. That freezes the replicas' file system for one second after another, beside ten writes a second. `load/stalled_disk_refuses_slower.py` is expected to fail: with reads of 100 ms, 47 of 50 requests that need no disk were refused.
 The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.

@@ -7,7 +7,8 @@ From the developers' own runs and reading; they are models. It is known bug 45.
 **How it showed.** At `68dcb90` the p99 was 660 to 690 ms for the mixed storm, about 1,300 ms for 13 kinds of app, and about 3,100 ms on two cores. The largest run had 827
 machines.
 
-**Now.** [On fifteen machines](../../runs/fleet-share-on-machines.md), 23 of 300 wakes of `fleet-share` took over 500 ms, most of them on hosts that were short of processors. There a silent node's awake stack took 12 s to answer again.
+**Now.** [The whole fleet](../../runs/fleet-strict.md#the-result), with small stacks and short of processors, had a p99 of 988 ms. Beside faults it refused three wakes.
+[On fifteen machines](../../runs/fleet-share-on-machines.md), 23 of 300 wakes of `fleet-share` took over 500 ms, most of them on hosts that were short of processors. There a silent node's awake stack took 12 s to answer again.
 In [the true `full-storm`](../../runs/full-storm-of-b413d424.md) of `b413d424`, none of 84 wakes took over 500 ms, and one next request did.
 
 **Before.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
