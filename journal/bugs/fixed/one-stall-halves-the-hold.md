@@ -13,4 +13,4 @@ That suits a node which stalls at every step. A virtual machine's host stops it 
 
 **Not known.** The nodes do not log their stalls, so the cause is inferred from the times: no other rule ends a hold at 2.25 s. That machine may have stalled often enough to refuse under the new rule too, and the five might not have been served in 4.5 s.
 
-**Test.** `TestAStarvedNodeRefusesSoonerForAWhile`.
+**Tests.** `TestAStarvedNodeRefusesSoonerForAWhile`. `TestStarvedNodesRefuseInTimeAndKeepTheirStacks` still passes: in two runs of both its cases, no refusal was late.
