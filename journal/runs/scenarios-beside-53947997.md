@@ -1,0 +1,75 @@
+# The wake's scenarios, beside `53947997`
+
+Topic: Tests and measurements. `sweep` and `failover` meet their targets in short forms, and `small` misses 500 ms for want of processors. Stands: yes.
+
+The release `53947997` ("old") and the commit that each section names ("new") ran in turn, three times each. A pair shared a fresh seed, and the new `tidelab` drove both. The old code ran first, which tends to flatter the new.
+All ran on virtual machines with 32 AMD EPYC cores, 125 GiB, Linux 6.18 and one disk for three nodes. Shared programs were warm. Every run is listed, and times are in ms. No count here is enough for a p99.
+
+    make build && bin/tidelab apps bin/apps node python go java ruby
+    common="--seed $seed --binary $tidewell --apps bin/apps --dir $fresh"
+
+## `small`: missed
+
+At `5689e1c8`, with the seeds 310101 to 310103. The true form has `--window 60s --wakes 75`. Both put six wakes in a storm's first second; here the other nine come five times closer together. Sizes and idling are the true ones.
+
+    bin/tidelab bench small --window 12s --wakes 45 $common
+
+| | Old | New |
+|---|---|---|
+| 45 wakes: p50 | 168, 189, 209 | 190, 207, 246 |
+| p90 | 345, 418, 513 | 351, 465, 446 |
+| Slowest | 627, 737, 638 | 478, **1,002, 569** |
+| Over 500 | 3, 3, 6 | 0, **3, 2** |
+| About 1,100 next requests: p99; slowest | 152, 100, 151; 337, 186, 232 | 116, 159, 119; 225, 243, 316 |
+| CPU a wake, with its traffic and the client | 638, 669, 745 | 669, 684, 683 |
+| MB read a wake | 130, 113, 117 | 116, 109, 104 |
+| The disk: GB/s; µs for 4 KiB | 2.8, 2.6, 1.9; 89, 129, 118 | 3.2, 2.0, 1.9; 108, 116, 127 |
+
+Nothing was refused or wrong, and no run had 0.1 s of steal. **The median is 10 to 18% worse than the release's in every pair.**
+Each run's slowest wake was six requests at once, while 1.8 to 2.0 of the two cores were busy and something waited for one 80 to 90% of the time. So every step is stretched:
+
+| New, slowest wake | `route` | `claim`, or `rebuild` and `pages` | `servers`, `timers` | `app-faults` | `server-faults` | `running` |
+|---|---|---|---|---|---|---|
+| 478 | 49 | 113 | 8 | 119 | 23 | 167 |
+| 1,002 | 30 | 199 | 171 | 182 | 52 | 368 |
+| 569 | 15 | 77 | 59 | 156 | 21 | 241 |
+
+## `failover`: met, in a short form
+
+At `5af1d8a8`, with the seeds 310201 to 310203. The crowd has its true sizes: 8 full-size stacks and 38 light ones. It did not idle or train, and its storms are half as long.
+
+    timeout -s INT 130 bin/tidelab bench failover --train 0 --idle 0s --window 6s --follow 2s --wakes 92 $common
+
+**The time limit ended every run,** four of them before their second storm, so the acknowledged rows were not audited. What took the time between the storms was not recorded.
+
+| The dead node's stacks | Old | New | Must |
+|---|---|---|---|
+| Sleeping: count | 28, 37, 27 | 55, 25, 27 | |
+| p50 | 121, 200, 132 | 125, 170, 155 | |
+| p90 | 381, 389, 488 | 462, 263, 424 | |
+| Slowest | 519, 511, 585 | 700, 282, 578 | 1,000 |
+| Over 500 | 2, 1, 2 | 4, 0, 2 | |
+| Awake: count | 6, 17, 8 | 14, 11, 8 | |
+| Slowest, since the death | 3,704, 3 failed, 2,793 | 3,513, 4,018, 2,816 | 10,000 |
+| Being saved, 4 to 7 a run: slowest | 1,679, 5,571, 2,886 | 1,529, **5,578**, 1,816 | |
+| Steal, in s, with the `sweep` that followed | 1.9, 0.8, 0.7 | 0.6, 1.1, 0.7 | |
+
+The new code missed no request. The wake of 700 ms, a Python heap of 1 GB, spent 124 finding its home, 340 on its working set and 92 in faults. That of 578 spent 448 in faults.
+With one seed, a stack that was being saved took 5.6 s in both versions. Its trace was not kept.
+
+## `sweep`: met, in a short form
+
+The same commit, seeds and machine. The five heaps have their true 1 GB, but did not idle, and each was read once and collected once in a run.
+
+    bin/tidelab bench sweep --idle 0s --rest 300ms --wakes 30 $common
+
+| | Old | New | Must |
+|---|---|---|---|
+| 10 sweeps: the wait beyond awake over the streaming time, median | 1.23, 1.35, 0.93 | 1.23, 0.94, 1.01 | |
+| Worst | 2.34, 1.83, 1.29 | 1.76, 1.68, 1.61 | 2 |
+| Their waits: p50 | 734, 772, 730 | 660, 633, 722 | |
+| Slowest | 1,634, 1,770, 1,585 | 1,591, 1,570, 1,644 | |
+| 20 wakes between: p50; slowest | 83, 88, 76; 194, 303, 247 | 68, 77, 73; 194, 211, 197 | |
+| The disk, in GB/s | 2.9, 2.5, 1.9 | 2.8, 2.3, 2.2 | |
+
+No request missed. The new code's worst ratio is Java's collection in each run, and Ruby's is next. The goal of 1.2 is missed by 13 of the 30 sweeps.
