@@ -33,6 +33,17 @@ A restore stops the app, ends commands and holds tunnels. But that hold belongs 
 A look at the process before the commit would leave a gap. Instead the new cluster is made before the old one is shut, and every boot of the old one first renames it away. That rename and the commit's exclude each other, and the boot looks for a commit only afterwards.
 The boot used to delete the folder in place, and last: a commit could have renamed half of it.
 
+## Measured
+
+From 15 to 18 on one node, once each, on four busy cores:
+
+| Database | The trial | The app's stop |
+|---|---|---|
+| One row | 4.6 s | 2.0 s |
+| 243 MB, with one index | 10.4 s | 11.4 s |
+
+A backup of version 15 with a column named `system_user` does not load into 18 afterwards, since its own `pg_dump` left the name bare.
+
 ## Tests
 
 CI has one version, so it uses a stand-in that calls itself 99: `TestAnUpgradeLosesNoWrite`, `TestAnUpgradeThatIsCutLeavesOneWholeDatabase`.
