@@ -47,4 +47,5 @@ A backup of version 15 with a column named `system_user` does not load into 18 a
 ## Tests
 
 CI has one version, so it uses a stand-in that calls itself 99: `TestAnUpgradeLosesNoWrite`, `TestAnUpgradeThatIsCutLeavesOneWholeDatabase`.
-`TestARealUpgradeMeetsTheOtherVerbs` and the table that cuts each verb go from Debian's 15 to conda-forge's 18. `tidelab chaos` does not upgrade.
+`TestARealUpgradeMeetsTheOtherVerbs` and the table that cuts each verb go from Debian's 15 to conda-forge's 18. An upgrade has over 80 syncs, so the table takes ever longer strides. Before that, two runs were ended by their time limits with no failure:
+one had killed the node at each of the first 43 syncs, and one the node or the client at every sixth up to the 80th. `tidelab chaos` does not upgrade.

@@ -71,7 +71,7 @@ func cutAtEachStep(t *testing.T, nodes int, verb string, killed victim) {
 	c.Tidewell(s.args()...)
 	after := s.look()
 	comesOrGoes := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return (before[host] == absent) == (after[host] == absent) })
-	for step := 0; ; step++ {
+	for step := 0; ; step += stride(verb, step) {
 		s.set()
 		if !s.cut(step, killed) {
 			require.Positive(t, step, "the verb was never cut")
@@ -89,6 +89,14 @@ func cutAtEachStep(t *testing.T, nodes int, verb string, killed victim) {
 			newTenant(t, c, "tally").write(c.Live())
 		}
 	}
+}
+
+// stride thins out the steps of an upgrade, most of which only fill its new cluster. upgrade_test.go cuts it around its commit.
+func stride(verb string, step int) int {
+	if verb == everyVerb["db upgrade"] {
+		return 1 + step/4
+	}
+	return 1
 }
 
 // scene is an app with two releases, two writes, a mark between those, a domain and a token.
