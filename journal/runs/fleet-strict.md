@@ -93,7 +93,7 @@ Steal is only a part: machines with under 5% had a p50 of 165 and a p99 of 893, 
 
 **The limit is the four cores.** A machine had one wake a second. With its 24 next requests and its sleep, each took 1.6 s of processor time, so the cores would be full at 2.5 a second: the first storm ran at 40% of that limit, and the last phase at 61%.
 A wake's median of 51 MB, all read before the answer, is 20 ms of a disk that reads 2.5 GB/s. With cores to spare, [a whole load of twice the largest heap](what-whole-loads-cost.md#wakes) answers in 74 ms. So the median is 2.4 times that floor, and the p99 13 times.
-At 40% some task still waited for a core in a third of the time, since a wake wants all four at once and twelve nodes share them.
+At 40% some task still waited for a core in a third of the time, since a wake wants all four at once and twelve nodes share them. [A profile of such a storm](../design/small-wakes-cpu.md) is flat.
 
 **Repair's copies do not explain the last phase.** [Their turns](../design/repair-turns.md) let only 289 of the 62,663 through in its 20 s, about one for each machine, and disk and network stayed level. Most were made 60 to 90 s after the storm.
 That phase has a third more wakes a second than the first, on 7% fewer machines, and the nodes' processor time rose by about as much: 1.48 times, for 1.43 times the wakes.
