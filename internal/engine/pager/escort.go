@@ -2,6 +2,8 @@ package pager
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +16,8 @@ import (
 )
 
 const (
-	// mendAfter a slip, a clone that was under way has ended.
-	mendAfter = 20 * time.Millisecond
+	// mendAfter a slip, a clone that was under way has mostly ended. A freeze waits for up to mostMends of those.
+	mendAfter, mostMends = 20 * time.Millisecond, 50
 	// answerWithin is longer than a copy and an escort take.
 	answerWithin = 100 * time.Microsecond
 )
@@ -25,6 +27,7 @@ type escorts struct {
 	underWay sync.RWMutex // read-locked for each, until its slip is mended
 	pauses   atomic.Int32
 	made     atomic.Int64
+	rebuilt  atomic.Pointer[[]int] // see NoteRebuilt
 
 	open sync.Once
 	pids int // the tree's pid namespace; 0 until it is open
@@ -52,6 +55,14 @@ func (p *Pager) PauseEscorts() (resume func()) {
 	return func() { p.escorts.pauses.Add(-1) }
 }
 
+// NoteRebuilt names the threads that the wake makes, as the tree numbers them. They may be as young as a slip, but have chosen their cores.
+func (p *Pager) NoteRebuilt(tids []int) { p.escorts.rebuilt.Store(&tids) }
+
+func (e *escorts) isRebuilt(tid int) bool {
+	tids := e.rebuilt.Load()
+	return tids != nil && slices.Contains(*tids, tid)
+}
+
 // outerTID returns the node's number for a thread of the tree, or 0. Before Linux 6.11 that is always 0.
 func (p *Pager) outerTID(tid int) int {
 	e := &p.escorts
@@ -77,7 +88,8 @@ func (s *space) escort(wk *worker, page uint64) bool {
 		return false
 	}
 	done, slip, began := false, (*urgent.Slip)(nil), time.Now()
-	if tid := p.outerTID(wk.faulter); tid > 0 && e.pauses.Load() == 0 {
+	tid := p.outerTID(wk.faulter)
+	if tid > 0 && e.pauses.Load() == 0 {
 		s.fdOpen.RLock()
 		if s.fd >= 0 {
 			done, slip = s.fd.escort(wk.thread, tid, page)
@@ -93,29 +105,44 @@ func (s *space) escort(wk *worker, page uint64) bool {
 	}
 	p.tasks.Go(func() {
 		defer e.underWay.RUnlock()
-		if wait.For(p.ctx, mendAfter) {
-			p.mend(slip, began)
-		}
+		p.mend(slip, tid, began)
 	})
 	return done
 }
 
-// mend gives the tasks that were made in a slip their maker's own cores.
-func (p *Pager) mend(slip *urgent.Slip, began time.Time) {
+// mend gives the tasks that were made in a thread's slip that one's own cores. It goes on for as long as one that was confined may have made more.
+func (p *Pager) mend(slip *urgent.Slip, tid int, began time.Time) {
+	makers := []int{tid}
+	for round := 0; len(makers) > 0 && round < mostMends && wait.For(p.ctx, mendAfter); round++ {
+		makers = slices.DeleteFunc(makers, func(tid int) bool { return !isMakingTask(tid) })
+		makers = append(makers, p.releaseYoung(slip, began)...)
+	}
+}
+
+// isMakingTask reports whether a thread waits, as for a core, in a clone whose task is not listed yet.
+func isMakingTask(tid int) bool {
+	stack, _ := proc.Read(tid, "stack") // none if it is gone
+	return strings.Contains(stack, "copy_process")
+}
+
+// releaseYoung frees the confined tasks that are no older than the slip.
+func (p *Pager) releaseYoung(slip *urgent.Slip, began time.Time) (released []int) {
 	root, sinceTicks := p.opts.Keeper.PID(), ticksAt(began)
 	pids, _ := proc.List(root, "root/proc") // none if the tree is dead
 	for _, pid := range pids {
 		tids, _ := proc.List(root, fmt.Sprint("root/proc/", pid, "/task"))
-		for _, tid := range tids {
+		for _, tid := range slices.DeleteFunc(tids, p.escorts.isRebuilt) {
 			var has unix.CPUSet
 			if tid = p.outerTID(tid); tid == 0 || unix.SchedGetaffinity(tid, &has) != nil || has != slip.Held {
 				continue
 			}
 			if _, stat, err := proc.ThreadStat(tid); err == nil && stat[proc.StatStartTicks] >= sinceTicks {
 				urgent.Release(tid, &slip.Held, &slip.Own)
+				released = append(released, tid)
 			}
 		}
 	}
+	return released
 }
 
 // ticksAt returns a time as /proc gives a task's start.

@@ -92,3 +92,24 @@ func TestOnlyTasksThatWereMadeInASlipAreMended(t *testing.T) {
 	s.Pager.Mend(&hold, began)
 	require.Equal(t, "2", s.confined())
 }
+
+func TestARebuiltThreadIsNotTakenForOneThatWasMadeInASlip(t *testing.T) {
+	t.Parallel()
+	s, hold, core := wakeEscorted(t)
+	s.Ask(fmt.Sprint("pin ", core))
+	require.Equal(t, "2", s.Ask("child 0"))
+	began := time.Now() // as for a slip in the tick of the rebuild
+	s.Cycle()
+	s.Pager.Mend(&hold, began)
+	require.Equal(t, "2", s.confined(), "both have chosen that")
+}
+
+func TestATaskThatIsMadeDuringAMendIsMendedToo(t *testing.T) {
+	t.Parallel()
+	s, hold, core := wakeEscorted(t)
+	s.Ask(fmt.Sprint("pin ", core))
+	began := time.Now()
+	require.Equal(t, "199", s.Ask("brood 0"))
+	s.Pager.Mend(&hold, began)
+	require.Equal(t, "1", s.confined())
+}

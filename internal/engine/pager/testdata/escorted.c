@@ -5,6 +5,7 @@
 //	chain    reads 500 scattered pages, drawn by the number
 //	restless is a chain under a quick timer, whose handler makes children
 //	child    makes a child that stays
+//	brood    makes many, the last of which makes one more as soon as the first is freed
 //	pin      confines itself to that processor; -1 frees it
 #define _GNU_SOURCE
 #include <sched.h>
@@ -30,6 +31,12 @@ static void child(int) {
 	if (count < MOST) tasks[count] = clone(stay, stacks[count] + sizeof *stacks, SIGCHLD | (count > 2 ? CLONE_VM : 0), NULL), count++;
 }
 
+static int follow(void *) {
+	for (cpu_set_t set; !sched_getaffinity(tasks[1], sizeof set, &set) && CPU_COUNT(&set) == 1;) usleep(50);
+	child(0);
+	return stay(NULL);
+}
+
 int main(void) {
 	volatile long (*heap)[512] = mmap(NULL, PAGES * 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	for (long i = 0; i < PAGES * 512; i++) heap[i / 512][i % 512] = i % 512 ? random() << 33 ^ random() << 2 ^ random() : i;
@@ -47,6 +54,10 @@ int main(void) {
 		}
 		setitimer(ITIMER_REAL, &(struct itimerval){}, NULL);
 		if (!strcmp(verb, "child")) child(0);
+		if (!strcmp(verb, "brood")) {
+			while (count < MOST - 2) child(0);
+			tasks[count] = clone(follow, stacks[count] + sizeof *stacks, SIGCHLD | CLONE_VM, NULL), count++;
+		}
 		if (!strcmp(verb, "pin")) {
 			if (set = all, number >= 0) {
 				CPU_ZERO(&set);
