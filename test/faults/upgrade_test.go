@@ -124,3 +124,21 @@ func TestAnUpgradeLosesNoWrite(t *testing.T) {
 	require.Positive(t, a.read(home).Cache)
 	require.Equal(t, "7MB|0", c.SQL(a.name, "SELECT current_setting('work_mem'), count(*) FROM late"))
 }
+
+func TestAnUpgradeRefusesWhatADumpWouldChangeWithoutAWord(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	installPostgres(t, c, standInPostgres(t), c.Nodes[0])
+	a := deployTenant(t, c, "tally", c.Nodes[0])
+	c.SQL(a.name, `CREATE TABLE sales AS SELECT 6 AS v; CREATE MATERIALIZED VIEW "year's end" AS TABLE sales; UPDATE sales SET v = 7;
+		CREATE MATERIALIZED VIEW fresh AS TABLE sales; CREATE MATERIALIZED VIEW unfilled AS TABLE sales WITH NO DATA;
+		CREATE EXTENSION citext; CREATE TABLE queue AS SELECT 1; ALTER EXTENSION citext ADD TABLE queue;
+		CREATE TABLE outbox (made xid8, old bigint DEFAULT txid_current());
+		GRANT SELECT (v) ON sales TO PUBLIC; ALTER DEFAULT PRIVILEGES REVOKE DELETE ON TABLES FROM app`)
+	refusal := c.Refused("db", "upgrade", a.name, "--to", "99")
+	for _, change := range []string{`view public."year's end" is refreshed`, "lacks public.queue", "public.outbox.made", "public.outbox.old", "as on sales", "DEFAULT PRIVILEGES"} {
+		require.Contains(t, refusal, change)
+	}
+	require.NotRegexp(t, "public.(fresh|unfilled)|app stops", refusal)
+	require.Equal(t, "6|1", c.SQL(a.name, `SELECT * FROM "year's end", queue`))
+}

@@ -72,7 +72,7 @@ func (k *Keeper) dump(ctx context.Context, dump, notes io.Writer) (about app.Dum
 	if about.RoleSettings, err = k.roleSettings(ctx); err != nil {
 		return about, err
 	}
-	if err := k.step(ctx, "", nil, notes, "note_privileges"); err != nil {
+	if err := k.step(ctx, "", nil, notes, "note_omissions"); err != nil {
 		return about, err
 	}
 	about.SearchPaths = map[string]string{}

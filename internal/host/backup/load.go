@@ -181,7 +181,7 @@ func (k *Keeper) stageDatabase(ctx context.Context, dump *bufio.Reader, b Source
 		return err
 	}
 	defer server.Close()
-	err = k.fillCluster(ctx, server, loading{dump, append(settings, ofRole(b.RoleSettings)...), b.Notes, func(loader *pgdump.Loader) error {
+	err = k.fillCluster(ctx, server, loading{dump: dump, settings: append(settings, ofRole(b.RoleSettings)...), notes: b.Notes, prepare: func(loader *pgdump.Loader) error {
 		loader.UsePaths(b.SearchPaths)
 		return nil
 	}})
@@ -224,6 +224,8 @@ type loading struct {
 	settings []pgdump.Setting
 	notes    io.Writer
 	prepare  func(*pgdump.Loader) error
+	// notesDifferences has the result compared with the app's present database.
+	notesDifferences bool
 }
 
 // fillCluster loads a dump into a new cluster.

@@ -55,7 +55,7 @@ func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump)
 	}
 	defer endTurn()
 	err = k.dumpInto(ctx, dump, "", about.SearchPaths, func(ctx context.Context, input *bufio.Reader, prepare func(*pgdump.Loader) error) error {
-		return k.tryDump(ctx, major, loading{input, ofRole(about.RoleSettings), io.Discard, prepare})
+		return k.tryDump(ctx, major, loading{dump: input, settings: ofRole(about.RoleSettings), notes: io.Discard, prepare: prepare})
 	})
 	if refusal, ok := errors.AsType[loadRefusal](err); ok {
 		return fmt.Errorf("%w: %w", ErrWouldNotRestore, refusal.error)
@@ -165,7 +165,11 @@ func (k *Keeper) fillAndCheck(ctx context.Context, server Server, l loading) err
 	if err := k.fillCluster(ctx, server, l); err != nil {
 		return err
 	}
-	return k.step(ctx, "", nil, nil, "check_generated", strconv.Itoa(server.Service().Port))
+	port := strconv.Itoa(server.Service().Port)
+	if err := k.step(ctx, "", nil, nil, "check_generated", port); err != nil || !l.notesDifferences {
+		return err
+	}
+	return k.step(ctx, "", nil, l.notes, "note_differences", port)
 }
 
 // trial loads a dump into a cell, once attach has given that a folder for it.

@@ -118,11 +118,11 @@ func (k *Keeper) copyDatabase(ctx context.Context, u Upgrade, changes io.Writer,
 	if err != nil {
 		return err
 	}
-	if err := k.step(ctx, "", nil, changes, "note_privileges"); err != nil {
+	if err := k.step(ctx, "", nil, changes, "note_omissions"); err != nil {
 		return err
 	}
 	err = k.dumpInto(ctx, io.Discard, strconv.Itoa(u.Major), map[string]string{}, func(ctx context.Context, dump *bufio.Reader, prepare func(*pgdump.Loader) error) error {
-		return load(ctx, loading{dump, settings, changes, func(loader *pgdump.Loader) error {
+		return load(ctx, loading{dump: dump, settings: settings, notes: changes, notesDifferences: true, prepare: func(loader *pgdump.Loader) error {
 			loader.NoteOnlyChanges()
 			return prepare(loader)
 		}})

@@ -136,14 +136,42 @@ dump() {
 	return "$OUTDATED"
 }
 
-note_privileges() {
+# Prints what no dump holds.
+note_omissions() {
 	choose_role
 	ask <<-'SQL'
 		SELECT format('The dump has no grants, so a restore undoes each GRANT or REVOKE, as on %s.', min(name)) FROM (
 			SELECT relname, relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner), relowner FROM pg_class
 			UNION ALL SELECT proname, proacl, acldefault('f', proowner), proowner FROM pg_proc
-			UNION ALL SELECT nspname, nspacl, acldefault('n', nspowner), nspowner FROM pg_namespace WHERE nspname <> 'public') own (name, given, usual, owner)
-		WHERE owner = 'app'::regrole AND NOT (given @> usual AND usual @> given) HAVING count(*) > 0
+			UNION ALL SELECT nspname, nspacl, acldefault('n', nspowner), nspowner FROM pg_namespace WHERE nspname <> 'public'
+			UNION ALL SELECT relname, attacl, '{}', relowner FROM pg_attribute JOIN pg_class ON oid = attrelid WHERE attacl IS NOT NULL AND NOT attisdropped) own (name, given, usual, owner)
+		WHERE owner = 'app'::regrole AND NOT (given @> usual AND usual @> given) HAVING count(*) > 0;
+		SELECT 'The dump has no grants, so a restore undoes each ALTER DEFAULT PRIVILEGES.' FROM pg_default_acl WHERE defaclrole = 'app'::regrole LIMIT 1;
+		SELECT format('The dump lacks %s and its rows, as it was added to the extension %I: take it out with ALTER EXTENSION ... DROP.', c.oid::regclass, extname)
+		FROM pg_class c JOIN pg_depend ON (classid, objid, deptype) = (c.tableoid, c.oid, 'e') JOIN pg_extension e ON e.oid = refobjid
+		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p', 'm', 'S') AND c.oid <> ALL (coalesce(extconfig, '{}')) ORDER BY 1
+	SQL
+}
+
+# Prints a line for each materialized view that is filled: a sum of its rows, and its name.
+sum_views() {
+	ask --port="$1" <<-'SQL' | sort
+		SELECT format($$SELECT concat(sum(('x' || left(md5(ROW(v.*)::text), 15))::bit(60)::bigint), ' ', %L) FROM %s v$$, oid::regclass, oid::regclass)
+		FROM pg_class WHERE relkind = 'm' AND relispopulated AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
+		\gexec
+	SQL
+}
+
+# Prints what the copy on that port holds or means otherwise than the app's database, although it has loaded without a remark.
+note_differences() {
+	choose_role
+	sum_views "$PGPORT" >before
+	sum_views "$1" | comm -23 before - | sed 's/^[0-9]* \(.*\)/The materialized view \1 is refreshed, which gives other rows than it has now./'
+	ask <<-'SQL'
+		SELECT format('Transaction numbers begin anew, so those in %s.%I would seem to lie in the future.', attrelid::regclass, attname)
+		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't' AND attnum > 0 AND NOT attisdropped
+			AND (atttypid = ANY ('{xid,xid8,pg_snapshot,txid_snapshot}'::regtype[]) OR pg_get_expr(adbin, adrelid) ~ '\m(txid_current|pg_current_xact_id)\(') ORDER BY 1
 	SQL
 }
 
