@@ -22,7 +22,7 @@ The home also has the other replicas load the log, so its connections to them ar
 | Sandboxes and memory for requests that never come | Four at a time on a node, each within a promise of memory |
 | A turn among the node's rebuilds, while a database waits for its volume | It gives the turn up there |
 | Work on a home that will offer the wake to its standby | None begins while the home expects a long delay |
-| An `alarm` that falls due between the rebuild and the request | It is late by that wait, as by a slow claim's |
+| An `alarm` that falls due between the rebuild and the request | Its time left is written at the resume. At first it was late by that wait |
 
 **Own gain.** The time for which the request is held, in ms: medians of 6 to 8 wakes a side, in turns, with and without any word at the hello. Three nodes shared four cores, with heaps of 512 MB to 1 GB. The client paused between the handshake and the request.
 

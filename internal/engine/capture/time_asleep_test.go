@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/capture/capturetest"
+	"tidewell/internal/engine/stub"
+	"tidewell/internal/engine/stub/stubtest"
 	"tidewell/internal/known"
 )
 
@@ -71,6 +73,23 @@ func TestWaitsAndTimersEndWhenTheyAreDue(t *testing.T) {
 		oversleep(t, part, last)
 		require.ElementsMatch(t, all, strings.Fields(part.Ask("")))
 	}
+}
+
+func TestTimersCountTheWaitBetweenARebuildAndItsResume(t *testing.T) {
+	t.Parallel()
+	const left = 2 * time.Second
+	ways := strings.Fields("alarm timer timerfd select deadline")
+	part := bootReady(t, append([]string{compile(t, "waits")}, ways...)...)
+	awaitRest(t, part)
+	part.Sleep()
+	opts := part.RestoreOptions()
+	opts.Overslept, opts.CatchUpLimit = time.Hour-left, time.Hour
+	restored, err := part.Restore(stubtest.Start(t, stub.Options{}), opts)
+	require.NoError(t, err)
+	time.Sleep(left) // the passing of time is what is tested
+	restored.Resume()
+	restored.AwaitCatchUp(t.Context())
+	require.ElementsMatch(t, ways, strings.Fields(part.Ask("")))
 }
 
 func TestAWaitKeepsItsRegistersThroughThawsAndSleeps(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
 )
 
 // Fields and codes of a siginfo.
@@ -64,15 +66,11 @@ func (b *program) startTimers(p *process) {
 		if setting == [4]int64{} {
 			continue
 		}
+		at := b.Bytes(bytesOf(&setting))
 		if which == unix.ITIMER_REAL {
-			// If periodic, it shows no time left while its signal is pending. The others do only when stopped.
-			if setting[2] == 0 && setting[3] == 0 {
-				setting[2], setting[3] = setting[0], setting[1]
-			}
-			setting[2], setting[3] = timeLeft(setting[2], setting[3], time.Microsecond, b.absence.counted())
-			setting[3] = max(setting[3], 1) // zero would stop it
+			b.alarms = append(b.alarms, alarm{at, setting})
 		}
-		b.Call(unix.SYS_SETITIMER, which, bytesOf(&setting))
+		b.Call(unix.SYS_SETITIMER, which, at)
 	}
 	for _, timer := range p.Timers {
 		flags, setting := 0, timer.Setting
@@ -88,5 +86,25 @@ func (b *program) startTimers(p *process) {
 			flags, setting[2], setting[3] = unix.TIMER_ABSTIME, due.Unix(), int64(due.Nanosecond())
 		}
 		b.Call(unix.SYS_TIMER_SETTIME, timer.ID, flags, bytesOf(&setting)).Allow(unix.ESRCH)
+	}
+}
+
+// alarm is an ITIMER_REAL as it was saved, and the place of its setting in the table. It cannot be given a deadline.
+type alarm struct {
+	at      stub.Ref
+	setting [4]int64
+}
+
+// updateAlarms comes just before the resume, which may be long after the rebuild.
+func (b *program) updateAlarms() {
+	for _, a := range b.alarms {
+		setting := a.setting
+		// If periodic, it shows no time left while its signal is pending. The others do only when stopped.
+		if setting[2] == 0 && setting[3] == 0 {
+			setting[2], setting[3] = setting[0], setting[1]
+		}
+		setting[2], setting[3] = timeLeft(setting[2], setting[3], time.Microsecond, b.absence.counted())
+		setting[3] = max(setting[3], 1) // zero would stop it
+		copy(b.Data(a.at, len(bytesOf(&setting))), bytesOf(&setting))
 	}
 }
