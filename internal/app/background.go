@@ -17,10 +17,11 @@ type Background struct {
 
 // Call is a scheduled call that has ended.
 type Call struct {
-	Path string        `json:"path"`
-	Due  time.Time     `json:"due"`
-	Took time.Duration `json:"took_ns"`
-	// Result is the status line of the app's answer, or why there was none.
+	Path    string        `json:"path"`
+	Command string        `json:"command,omitempty"` // in place of a path
+	Due     time.Time     `json:"due"`
+	Took    time.Duration `json:"took_ns"`
+	// Result is the status line of the app's answer or the command's status, or why there was none.
 	Result string `json:"result"`
 	Failed bool   `json:"failed"`
 }
@@ -30,7 +31,11 @@ func (c Call) String() string {
 	if c.Failed {
 		outcome = "failed"
 	}
-	return fmt.Sprintf("GET %s, due %s, %s after %v: %s", c.Path, c.Due.UTC().Format(time.RFC3339), outcome, c.Took.Round(time.Millisecond), c.Result)
+	what := "GET " + c.Path
+	if c.Command != "" {
+		what = fmt.Sprintf("%.200q", c.Command)
+	}
+	return fmt.Sprintf("%s, due %s, %s after %v: %s", what, c.Due.UTC().Format(time.RFC3339), outcome, c.Took.Round(time.Millisecond), c.Result)
 }
 
 // WorkerStatus describes one of a running app's workers.

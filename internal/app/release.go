@@ -128,10 +128,11 @@ type Worker struct {
 	Argv []string `cbor:"2,keyasint" json:"argv"`
 }
 
-// Schedule calls Path on the app whenever the cron expression is due, in UTC.
+// Schedule calls Path on the app, or has a shell run Command, whenever the cron expression is due, in UTC.
 type Schedule struct {
-	Cron string `cbor:"1,keyasint" json:"cron"`
-	Path string `cbor:"2,keyasint" json:"path"`
+	Cron    string `cbor:"1,keyasint" json:"cron"`
+	Path    string `cbor:"2,keyasint" json:"path"`
+	Command string `cbor:"3,keyasint,omitempty" json:"command,omitempty" level:"7"`
 }
 
 // PlainDatabaseURL, if set in a release's ImageEnv, leaves the query out of DATABASE_URL: SQLAlchemy hands that to asyncpg as arguments.

@@ -17,11 +17,16 @@ import (
 )
 
 // Run runs a one-off command and returns its exit status. Ending ctx kills it.
-// Its output goes to the caller alone, not to the log.
+// Its output goes to the caller or to the log, not to both.
 func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	g, err := in.admitGuest(ctx)
 	if err != nil {
 		return 0, err
+	}
+	if spec.LogAs != "" {
+		lines := in.log.Writer(spec.LogAs)
+		defer lines.Close()
+		spec.Stdout, spec.Stderr = lines, lines
 	}
 	stdout, finishStdout := guest.Detach(g.Context(), spec.Stdout)
 	defer finishStdout(&err)

@@ -147,6 +147,8 @@ type RunSpec struct {
 	Argv      []string
 	// Starting, if set, is called once the parts are up, before the command starts.
 	Starting func()
+	// LogAs, if set, sends the output to the app's log, from that source, and to neither stream.
+	LogAs string
 	// Any of the streams may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer

@@ -55,7 +55,8 @@ func (p *Pass) Report(call app.Call) {
 		calls := []app.Call{call}
 		if n.calls != nil {
 			for _, earlier := range *n.calls {
-				if earlier.Path != call.Path && slices.ContainsFunc(release.Schedules, func(s app.Schedule) bool { return s.Path == earlier.Path }) {
+				isOf := func(s app.Schedule) bool { return s.Path == earlier.Path && s.Command == earlier.Command }
+				if !isOf(app.Schedule{Path: call.Path, Command: call.Command}) && slices.ContainsFunc(release.Schedules, isOf) {
 					calls = append(calls, earlier)
 				}
 			}

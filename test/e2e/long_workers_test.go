@@ -17,7 +17,7 @@ import (
 )
 
 func TestJobsAndScheduledCalls(t *testing.T) {
-	runTogether(t, map[string]scenario{"bullmq": bullMQRunsJobs, "sidekiq": sidekiqRunsJobs, "calls": scheduledCallsAreShown})
+	runTogether(t, map[string]scenario{"bullmq": bullMQRunsJobs, "sidekiq": sidekiqRunsJobs, "calls": scheduledCallsAreShown, "commands": scheduledCommandsRun})
 }
 
 func queueFolder(t *testing.T, queue string) string {
@@ -95,4 +95,20 @@ func scheduledCallsAreShown(t *testing.T, c *harness.Cluster, name string) {
 		require.Regexp(t, `GET /fine, due .* succeeded after .*: 200 OK`, shown)
 		require.Regexp(t, `GET /broken, due .* failed after .*: the app answered 500`, shown)
 	}
+}
+
+func scheduledCommandsRun(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, scribeFolder(t, "web: node web.js"), "--idle", "1s", "-e", "WORD=seen",
+		"--cron", `* * * * * sleep 8; echo "$WORD  twice" | tee /data/ran`, "--cron", "* * * * * printf broken >&2; exit 3")
+	awaitState(c, name, app.Asleep)
+	awaitLog(c, name, "succeeded after")
+	awaitState(c, name, app.Asleep)
+	log := c.Tidewell("logs", name)
+	require.Regexp(t, `cron +seen  twice`, log)
+	require.Regexp(t, `cron +broken`, log)
+	for _, shown := range []string{log, c.Tidewell("status", name)} {
+		require.Regexp(t, `/data/ran", due .* succeeded after`, shown)
+		require.Regexp(t, `exit 3", due .* failed after .*status 3`, shown)
+	}
+	require.Equal(t, "seen  twice", c.Tidewell("run", name, "--", "cat", "/data/ran"))
 }

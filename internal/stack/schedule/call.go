@@ -23,7 +23,7 @@ var errOvertaken = fmt.Errorf("it was cut, since %d later calls are unanswered t
 
 type target struct {
 	id   app.ID
-	path string
+	path string // or command
 }
 
 type openCall struct{ cut context.CancelCauseFunc }

@@ -1,5 +1,5 @@
-// Package schedule calls paths on apps at the times that their cron lines name, and wakes
-// stacks at the times that their seals name.
+// Package schedule calls paths on apps, or runs their commands, at the times that their cron lines name,
+// and wakes stacks at the times that their seals name.
 //
 // Every replica of a stack keeps its schedules. The stack's home tries at the due
 // time and the others a little later, and the stack's log lets one of them through.
@@ -96,7 +96,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		next := nextMinute()
 		s.mu.Lock()
 		for id, timetable := range s.byStack {
-			if len(pathsDue(timetable.schedules, due)) > 0 {
+			if len(dueAt(timetable.schedules, due)) > 0 {
 				go s.ensureFired(ctx, id, due)
 			}
 			if next.Sub(due) > time.Minute { // the node was paused, or its clock has leapt
@@ -108,14 +108,14 @@ func (s *Scheduler) Run(ctx context.Context) {
 	}
 }
 
-func pathsDue(schedules []app.Schedule, due time.Time) (paths []string) {
+func dueAt(schedules []app.Schedule, due time.Time) (found []app.Schedule) {
 	for _, schedule := range schedules {
 		parsed, err := cron.ParseStandard(schedule.Cron) // checked by the deploy
 		if err == nil && parsed.Next(due.UTC().Add(-time.Second)).Equal(due) {
-			paths = append(paths, schedule.Path)
+			found = append(found, schedule)
 		}
 	}
-	return paths
+	return found
 }
 
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
@@ -177,15 +177,21 @@ func (s *Scheduler) fireHere(node, call context.Context, f firing) error {
 	go func() {
 		defer pass.Done()
 		var calls sync.WaitGroup
-		for _, path := range pathsDue(schedules, due) {
+		for _, line := range dueAt(schedules, due) {
 			calls.Go(func() {
 				began := time.Now()
-				status, err := s.call(node, pass.Transport(), id, path, due)
+				var status string
+				var err error
+				if line.Command != "" {
+					status, err = s.run(node, id, line.Command)
+				} else {
+					status, err = s.call(node, pass.Transport(), id, line.Path, due)
+				}
 				if err != nil {
 					status = err.Error()
-					s.logger.Warn("scheduled call failed", "stack", id, "path", path, "error", err)
+					s.logger.Warn("scheduled call failed", "stack", id, "path", line.Path, "error", err)
 				}
-				pass.Report(app.Call{Path: path, Due: due.UTC(), Took: time.Since(began), Result: status, Failed: err != nil})
+				pass.Report(app.Call{Path: line.Path, Command: line.Command, Due: due.UTC(), Took: time.Since(began), Result: status, Failed: err != nil})
 			})
 		}
 		calls.Wait()

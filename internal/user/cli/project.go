@@ -155,11 +155,10 @@ func (p project) change() (client.Change, error) {
 	if c.Cron != nil {
 		schedules := []app.Schedule{}
 		for _, line := range c.Cron {
-			if fields := strings.Fields(line); len(fields) >= 2 {
-				last := len(fields) - 1
-				schedules = append(schedules, app.Schedule{Cron: strings.Join(fields[:last], " "), Path: fields[last]})
+			if schedule, err := parseCronLine(line); err == nil {
+				schedules = append(schedules, schedule)
 			} else if line != "none" {
-				return change, fmt.Errorf("bad cron line %q: write a schedule and a path, as in '0 3 * * * /nightly'", line)
+				return change, err
 			}
 		}
 		change.Schedules = &schedules

@@ -156,7 +156,7 @@ func (c Change) textBytes() (total int) {
 	}
 	count(c.Note)
 	for _, s := range given(c.Schedules, nil) {
-		count(s.Cron, s.Path)
+		count(s.Cron, s.Path+s.Command)
 	}
 	if code := c.Code; code != nil {
 		count(slices.Concat(code.Web, code.Migrate, code.Build, code.Path, []string{code.WorkDir})...)
@@ -204,8 +204,12 @@ func checkSchedules(schedules []app.Schedule) error {
 		return fmt.Errorf("%d cron lines: the limit is %d", len(schedules), MaxSchedules)
 	}
 	for _, s := range schedules {
-		if !requestPath.MatchString(s.Path) {
-			return fmt.Errorf("bad cron path %q: end the line with a path, as in '0 3 * * * /nightly'", s.Path)
+		if s.Command != "" && s.Path != "" {
+			return fmt.Errorf("the cron line for %q has a command too: give one of them", s.Path)
+		} else if err := checkArgv([]string{s.Command}); err != nil {
+			return err
+		} else if s.Command == "" && !requestPath.MatchString(s.Path) {
+			return fmt.Errorf("bad cron path %q: write five fields and then a path or a command, as in '0 3 * * * /nightly'", s.Path)
 		}
 		if _, err := url.Parse("http://app" + s.Path); err != nil || strings.Contains(s.Path, "#") {
 			return fmt.Errorf("bad cron path %q: write # as %%23, and a %% that stands for itself as %%25", s.Path)

@@ -25,7 +25,7 @@ type Config struct {
 	Redis       *string           `toml:"redis" placeholder:"MODE" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
 	HealthPath  *string           `toml:"health_path" placeholder:"PATH" help:"Path at which the app says that it is well. Monitors call /.well-known/tidewell/health."`
 	Overlap     *bool             `toml:"overlap" help:"Let a new version boot beside the old one even though /data has files, which both can then change."`
-	Cron        []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path on a schedule, in UTC. Repeat for more; 'none' removes all."`
+	Cron        []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path or run a command on a schedule, in UTC. Repeat for more; 'none' removes all."`
 	Refuse      []string          `toml:"refuse" sep:"none" placeholder:"'/wp-*'" help:"Answer requests for such paths with 403, and wake nothing. Repeat for more; 'none' removes all."`
 	Persist     []string          `toml:"persist" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, and keep its files on the volume. Repeat for more; 'none' removes the others."`
 	Scratch     []string          `toml:"scratch" sep:"none" placeholder:"FOLDER" help:"Let the app write to this folder, whose files last until its next boot. Repeat for more; 'none' removes the others."`
