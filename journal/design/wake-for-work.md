@@ -60,6 +60,11 @@ A worker acknowledges a task as it begins, so a task that runs and only waits sh
 
 So Celery sleeps only while it holds nothing. Beat is known by a worker's settings or a command line, since it leaves nothing in Redis.
 
+## A cron line's command
+
+It is claimed as a path's call is, and then runs as `tidewell run` does. The command is a field of its own at level 7: in the path's field, an earlier node would have requested it.
+A command that begins like a sixth field is refused, so that `0 0 3 * * * /x` stays an error.
+
 ## Figures
 
 Milliseconds late, with `--idle 3s`, on four cores of a machine with a load of over 100. Each is one run.
