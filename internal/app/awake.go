@@ -15,9 +15,17 @@ const (
 	Celery = "celery"
 )
 
+// QueueOf returns the queue whose workers take a library's jobs.
+func QueueOf(library string) string {
+	if library == "django-rq" {
+		return RQ
+	}
+	return library
+}
+
 // StoreOf returns the part in which the node reads a library's jobs, or "".
 func StoreOf(library string) Part {
-	switch library {
+	switch QueueOf(library) {
 	case PGBoss:
 		return DB
 	case RQ, Celery:

@@ -80,7 +80,7 @@ func (a *appPart) unforeseen(web *process, release app.Release, cached, stored q
 		return "the node cannot tell when a worker's jobs are due"
 	}
 	for _, queue := range release.ReadQueues() {
-		if !slices.Contains(cached.Seen, queue) && !slices.Contains(stored.Seen, queue) {
+		if !slices.Contains(slices.Concat(cached.Seen, stored.Seen), app.QueueOf(queue)) {
 			return fmt.Sprintf("it depends on %s, which is not seen to take jobs from the stack's own database or cache", queue)
 		}
 	}

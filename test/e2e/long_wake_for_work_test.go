@@ -77,6 +77,10 @@ func TestRQSleepsBetweenItsJobs(t *testing.T) {
 			c.Deploy(name, pythonFolder(t, "rq", "", "one: "+rqWorker+"\ntwo: "+rqWorker))
 			awaitReason(c, name, "the lock of RQ's scheduler")
 		},
+		"django": func(t *testing.T, c *harness.Cluster, name string) {
+			c.Deploy(name, pythonFolder(t, "django-rq", "", "worker: /usr/bin/python3 -m django rqworker --settings settings --with-scheduler default mail"))
+			jobsRunOnceAndOnTime(t, c, name, "an RQ job is running")
+		},
 		"doubts": func(t *testing.T, c *harness.Cluster, name string) {
 			c.Deploy(name, pythonFolder(t, "rq", "", "worker: "+rqWorker))
 			for reason, command := range map[string][]string{

@@ -10,7 +10,7 @@ import (
 
 func TestSchedulersWithRulesInMemoryAreKnownByTheirCommands(t *testing.T) {
 	for command, schedules := range map[string]bool{
-		"python -m celery -A x beat": true, "/bin/celery -A x worker -B -l info": true, "celery worker --beat": true, "[celery beat] -A x": true, "python /bin/rq cron rules.py": true,
+		"python -m celery -A x beat": true, "/bin/celery -A x worker -B -l info": true, "celery worker --beat": true, "[celery beat] -A x": true, "python /bin/rq cron rules.py": true, "manage.py rqcron rules": true,
 		"celery worker --without-heartbeat": false, "celery -A beats worker": false, "rq worker cron": false,
 	} {
 		title := strings.ReplaceAll(command, " ", "\x00") + "\x00"

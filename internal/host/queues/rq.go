@@ -19,7 +19,7 @@ var (
 	clientName = regexp.MustCompile(` name=(\S+) `)
 	rqFetcher  = regexp.MustCompile(` flags=b .* cmd=(blpop|blmove) `)
 	// rqCron has its rules in memory only.
-	rqCron = regexp.MustCompile(`(^|[/\x00])rq(\.cli)?\x00cron(\x00|$)`)
+	rqCron = regexp.MustCompile(`(^|[/\x00])rq((\.cli)?\x00)?cron(\x00|$)`)
 )
 
 // rq reads every key of RQ's, so that one of a later version or of rq-scheduler's keeps the stack awake.
