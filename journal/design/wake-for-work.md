@@ -72,14 +72,19 @@ Milliseconds late, with `--idle 3s`, on four cores of a machine with a load of o
 | Library | A job delayed by 100 s | By 45 s | By 45 s, home killed 1 s before | A rule |
 |---|---|---|---|---|
 | pg-boss 10.0.0, 10.4.2, 11.1.2, 12.45.0 | 1,012 to 1,592 | 1,414 | 1,270 | 3,441 to 7,504 |
+| pg-boss 12.5.4, 12.20.0, 12.33.7 | 575 to 1,011 | | | |
+| django-rq 2.7.0 | -493 | | | |
 | RQ 1.13.0, 2.4.1 | -211, 307 | -576 | 664 | |
 
 A rule's job passes through two of pg-boss's own polls. RQ rounds a job's time down to the second. The two runs of 45 s are of pg-boss 12.45.0 and RQ 1.13.0.
+
+A look at pg-boss took 49 to 55 ms with no jobs, and 110 to 130 ms with a million finished ones. One at RQ took 4 to 6 ms, and 440 to 530 ms with 200,000 jobs' keys. A sleep has three, and then the one under the frozen app.
 
 ## Limits
 
 Solid Queue is not read: no source that could be reached has the gem, and nothing was added that could not be run.
 A bare timer beside one of these libraries used to run only because the library kept the app awake. A second instance of a library that talks to a server elsewhere is not seen, unless it has a line of its own.
+Sidekiq and BullMQ get no look under the frozen app: an app that adds to a sorted set all the time would wake after most sleeps, where today it sleeps.
 A sleep on order still freezes a job for 10 s, which a shorter lease does not outlast.
 
 **Tests.** `test/e2e/long_wake_for_work_test.go` runs the libraries. `internal/host/agenda_pgboss_test.go` and `agenda_rq_test.go` have the doubts and the last look.
