@@ -12,14 +12,23 @@ const SleepAnywayAdvice = "deploy with --sleep-anyway to let it sleep, and that 
 const (
 	PGBoss = "pg-boss"
 	RQ     = "rq"
+	Celery = "celery"
 )
+
+// QueueOf returns the queue whose workers take a library's jobs.
+func QueueOf(library string) string {
+	if library == "django-rq" {
+		return RQ
+	}
+	return library
+}
 
 // StoreOf returns the part in which the node reads a library's jobs, or "".
 func StoreOf(library string) Part {
-	switch library {
+	switch QueueOf(library) {
 	case PGBoss:
 		return DB
-	case RQ:
+	case RQ, Celery:
 		return Cache
 	}
 	return ""

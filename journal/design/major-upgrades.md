@@ -33,7 +33,19 @@ A restore stops the app, ends commands and holds tunnels. But that hold belongs 
 A look at the process before the commit would leave a gap. Instead the new cluster is made before the old one is shut, and every boot of the old one first renames it away. That rename and the commit's exclude each other, and the boot looks for a commit only afterwards.
 The boot used to delete the folder in place, and last: a commit could have renamed half of it.
 
+## Measured
+
+From 15 to 18 on one node, once each, on four busy cores:
+
+| Database | The trial | The app's stop |
+|---|---|---|
+| One row | 4.6 s | 2.0 s |
+| 243 MB, with one index | 10.4 s | 11.4 s |
+
+A backup of version 15 with a column named `system_user` does not load into 18 afterwards, since its own `pg_dump` left the name bare.
+
 ## Tests
 
 CI has one version, so it uses a stand-in that calls itself 99: `TestAnUpgradeLosesNoWrite`, `TestAnUpgradeThatIsCutLeavesOneWholeDatabase`.
-`TestARealUpgradeMeetsTheOtherVerbs` and the table that cuts each verb go from Debian's 15 to conda-forge's 18. `tidelab chaos` does not upgrade.
+`TestARealUpgradeMeetsTheOtherVerbs` and the table that cuts each verb go from Debian's 15 to conda-forge's 18. An upgrade has over 80 syncs, so the table takes ever longer strides. Before that, two runs were ended by their time limits with no failure:
+one had killed the node at each of the first 43 syncs, and one the node or the client at every sixth up to the 80th. `tidelab chaos` does not upgrade.
