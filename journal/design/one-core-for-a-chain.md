@@ -87,7 +87,7 @@ So we switched escorts and the higher pressure on and off every 2.7 s within one
 ## What an app can see
 
 Another thread that asks for this one's affinity during an escort sees one core, and one that sets it just then can lose that. The thread itself sees it only if something else has woken it, as a signal does.
-The worker notices such a **slip** by having lost its core. It then gives the tasks that were made meanwhile their maker's cores.
+The worker notices such a **slip** by having lost its core. It then gives the tasks that were made meanwhile their maker's cores, until none is left. The wake's own threads are spared: [both rules came later](../runs/breaking-pool-and-head-start.md).
 
 **A wrong guess:** that slips need a signal. There were two in a wake. Where two threads fault on one page, each one's worker woke the other's thread. A program that asks for its affinity after every fault (`38e587a2`) saw one core:
 

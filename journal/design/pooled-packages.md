@@ -21,7 +21,7 @@ Pooling keeps frames of 4 KiB or more as files, named by their offsets, and the 
 | Change another's file? | Releases are read-only, and a build works on copies |
 | Fetch one by its digest? | No archive or call names an entry. A file gives way only to one that has been compared with it, byte for byte |
 | See that another has it? | [Masks](shared-release-files.md#masks) show inode, links and times. The shared file is dated 2000, so a reader that forgets the mask shows no tenant's time. A release's size is recorded before it is pooled. `FIEMAP`, which passes through an overlay, is refused |
-| Guess it? | **Yes, by timing a read, since the page cache is shared, or by watching the disk's free room.** Neither was tried. So only folders of packages are pooled, where the answer is that someone uses a library, and never an app's own code or settings |
+| Guess it? | **Yes, by timing a read, since the page cache is shared, or by watching the disk's free room.** Neither was tried, but `smaps` [shows it outright](../runs/breaking-pool-and-head-start.md) for a file that both have mapped. So only folders of packages are pooled, where the answer is that someone uses a library, and never an app's own code or settings |
 
 Masks used to take their times from the files. They now take them from the archive, and so do loans, a build's copies and writable folders. One trap: "borrowed" was told by the inode, so a file that changed and changed back would have got its old time again. The masks' times must now match too.
 
