@@ -257,6 +257,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
+| [last-moment-job-waits](bugs/open/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waits for the next wake. | open |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
