@@ -10,8 +10,8 @@ import (
 	"tidewell/internal/app"
 )
 
-func TestACacheBecomesDurableWithItsKeysThoughNoImageHasRoom(t *testing.T) {
-	t.Parallel()
+// newCrampedCacheStack has more keys than its cache's folder of images has room for.
+func newCrampedCacheStack(t *testing.T) *cacheStack {
 	s := newCacheStack(t, "")
 	images := s.host.ImageDir(s.spec.ID, app.Cache)
 	require.NoError(t, os.MkdirAll(images, 0o700))
@@ -19,6 +19,23 @@ func TestACacheBecomesDurableWithItsKeysThoughNoImageHasRoom(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(images, unix.MNT_DETACH)) })
 	s.set("kept")
 	require.NoError(t, s.redis("EVAL", "for i = 1, 9999 do redis.call('SET', redis.sha1hex(i), i) end return 1", 0).Err())
+	return s
+}
+
+func TestASleepFailsRatherThanDropKeysThatHaveNoRoom(t *testing.T) {
+	t.Parallel()
+	s := newCrampedCacheStack(t)
+	s.Instance.spec.Renewing = func() bool { return true }
+	require.NoError(t, s.Freeze(s.context()))
+	_, err := s.Save(s.context())
+	require.ErrorIs(t, err, unix.ENOSPC)
+	s.Thaw()
+	s.requireValue("kept")
+}
+
+func TestACacheBecomesDurableWithItsKeysThoughNoImageHasRoom(t *testing.T) {
+	t.Parallel()
+	s := newCrampedCacheStack(t)
 	candidate, err := s.try(app.RedisDurable)
 	require.NoError(t, err)
 	candidate.Promote()

@@ -30,7 +30,7 @@ type part struct {
 	last    *process // the latest to run
 	status  PartStatus
 	backOff backOff
-	// heldKeys, unless nil, is what a restart has left for the next start, which takes it over.
+	// heldKeys, unless nil, is what a restart, or a stop on a full disk, has left for the next start, which takes it over.
 	heldKeys *os.File
 }
 

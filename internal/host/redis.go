@@ -2,8 +2,10 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/capture"
@@ -105,7 +107,7 @@ func (c *redisPart) tuneSave(proc *process, opts *capture.SaveOptions) {
 	}
 }
 
-// afterExit keeps the keys that a clean stop has saved.
+// afterExit keeps the keys that a clean stop has saved. Those that the disk has no room for stay in memory, and no sleep succeeds without them.
 func (c *redisPart) afterExit(proc *process) (sealed SealedPart, heldKeys *os.File) {
 	note := proc.stopNote.Load()
 	if note == nil || proc.DataFile == "" {
@@ -115,11 +117,18 @@ func (c *redisPart) afterExit(proc *process) (sealed SealedPart, heldKeys *os.Fi
 	if err == nil && proc.restarts.Load() {
 		return SealedPart{Note: *note}, keys
 	} else if err == nil {
-		defer keys.Close()
+		var full bool
 		err = persist(c.in.ctx, func() (err error) { // this is the data's only copy
 			sealed, err = c.storeKeys(c.in.ctx, keys, *note)
+			if full = errors.Is(err, syscall.ENOSPC); full {
+				return nil
+			}
 			return err
 		})
+		if full {
+			return SealedPart{Note: *note}, keys
+		}
+		_ = keys.Close()
 	}
 	if proc.lostData = err != nil; proc.lostData {
 		return SealedPart{Note: fmt.Sprintf("%s; its data was lost: %v", *note, err), DataLost: true}, nil

@@ -39,7 +39,7 @@ func (c *redisPart) storeKeys(ctx context.Context, keys *os.File, note string) (
 	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(keys), Note: note}, err
 }
 
-// storeHeldKeys is for a sleep that has come in the middle of a restart. The instance is frozen.
+// storeHeldKeys is for a sleep that has come in the middle of a restart, or after a stop on a full disk. The instance is frozen.
 func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 	c.in.mu.Lock()
 	keys, note := c.heldKeys, c.sealed.Note
@@ -65,6 +65,8 @@ func (c *redisPart) addSpareKeys(ctx context.Context, sealed Sealed) (Sealed, er
 		return sealed, nil
 	}
 	if err := c.stopFrozen(ctx, "its keys were saved for a reboot"); err != nil {
+		return Sealed{}, err
+	} else if err := c.storeHeldKeys(ctx); err != nil {
 		return Sealed{}, err
 	}
 	part, left := sealed.Parts[app.Cache], c.state().sealed

@@ -37,13 +37,19 @@ func (m *Manager) HasRoomAgain(id app.ID) bool {
 	return err == nil && state.Open && !room.IsShort(state.HeldBytes(), m.ownDiskFree())
 }
 
-// HandOverFromShortDisk is HandOver, but stops the parts cleanly if their images do not fit.
-func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID) error {
+// IsOutOfRoom reports whether this node's disk refuses the stack's writes, or is about to.
+func (m *Manager) IsOutOfRoom(id app.ID) bool {
+	state, err := m.Peek(id)
+	return err == nil && room.IsSpent(state.HeldBytes(), m.ownDiskFree())
+}
+
+// HandOverFromShortDisk is HandOver, but fails with ENOSPC at the first save that does not fit. With stop the parts end cleanly, so only the cache's keys must fit.
+func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID, stop bool) error {
 	members, err := m.Groups.Members(directory.GroupID(id))
 	if err != nil {
 		return err
 	}
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, StopIfFull: true})
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, Stop: stop, UnlessFull: true})
 }
 
 // RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.

@@ -49,7 +49,7 @@ A replica's own stale data may be what keeps the disk short, after the app has d
 
 A home cannot be left behind, as it reads its own volume. It hands over by the drain's path, half way between short and the old refusal, so that its images still fit.
 Meanwhile a volume treats the home's disk as one of 128 MiB would. Ignoring that disk wholly would let a fast writer fill it before the hand-over's grace had ended.
-The first version tried the save again and again when the images did not fit. With 60 MiB free, 20 of 21 inserts failed and the app never left. It now stops cleanly after one such failure.
+The first version tried the save again and again when the images did not fit. With 60 MiB free, 20 of 21 inserts failed and the app never left. The second stopped cleanly after one such failure, which [emptied a large cache](../bugs/fixed/short-home-empties-cache.md). It now stays while it can write, and stops only then.
 It also went by gossip, and put an app to sleep for a replica that had died a second before. `TestFullDiskOnTheHome` caught that. Both others must now answer first.
 Trying a gentle sleep every few seconds before that was dropped: each try freezes a busy app. A stack leaves a node once in ten minutes, since its images may make the next home short.
 

@@ -103,6 +103,27 @@ func TestAHomeTooShortForTheImagesHandsOverByACleanStop(t *testing.T) {
 	a.write(via)
 }
 
+func TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	short, via := c.Nodes[0], c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	a := deployTenant(t, c, "shop", short)
+	before := a.writeAndRead(via)
+	const fill = "local t = {} for i = 1, 131072 do t[i] = struct.pack('I2I2I2I2', math.random(65535), math.random(65535), math.random(65535), math.random(65535)) end " +
+		"local noise = table.concat(t) for i = 1, 200 do redis.call('SET', 'noise' .. i, noise) end" // 200 MiB that do not compress
+	c.Tidewell("redis", "shop", "EVAL", fill, "0")
+
+	leaveFree(t, short.Dir, 200<<20)
+	c.Eventually("its images have not fitted", func() bool { return logged(short, "stays on a short disk") || a.owner() != short })
+	require.Equal(t, before.Boot, a.writeAndRead(via).Boot)
+
+	leaveFree(t, short.Dir, 80<<20)
+	c.Eventually("its keys have not fitted", func() bool { return logged(short, "keys do not fit") || a.owner() != short })
+	require.Equal(t, "2", c.Tidewell("redis", "shop", "EXISTS", "noise1", "noise200"))
+	a.read(via)
+}
+
 func TestASleepingStackLeavesAShortHomeWithItsImages(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

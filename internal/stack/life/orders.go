@@ -38,8 +38,8 @@ type Order struct {
 	Stop bool
 	// Unasked says that it may as well fail, as an idle sleep may: nobody needs the stack gone.
 	Unasked bool
-	// StopIfFull sets Stop for the next try, once the images have not fitted on the disk.
-	StopIfFull bool
+	// UnlessFull makes a try the last if what it saved has not fitted on the disk.
+	UnlessFull bool
 	// Draft has an eviction begin its save while the stack still serves. It ends for the next try once the images have not fitted on the disk.
 	Draft bool
 	// By, if set, is when the stack must be saved and copied.
@@ -108,11 +108,10 @@ func (l *Life) answerOrders(err error, matches func(*order) bool) {
 // failSleep answers the orders that a sleep was for, but for those that try again.
 func (l *Life) failSleep(err error) {
 	l.answerOrders(err, func(o *order) bool {
-		tried := o.tried
-		if o.tried = false; tried && o.Force == Insist && l.now.Sub(o.placed) <= insistFor {
+		tried, full := o.tried, errors.Is(err, syscall.ENOSPC)
+		if o.tried = false; tried && o.Force == Insist && l.now.Sub(o.placed) <= insistFor && (!full || !o.UnlessFull) {
 			o.retry = l.now.Add(retryPause)
-			o.Stop = o.Stop || o.StopIfFull && errors.Is(err, syscall.ENOSPC)
-			o.Draft = o.Draft && !errors.Is(err, syscall.ENOSPC)
+			o.Draft = o.Draft && !full
 			return false
 		}
 		return tried

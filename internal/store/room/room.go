@@ -25,6 +25,8 @@ const (
 	smallVolumeBytes = 64 << 20
 	// archiveSlackBytes is for what is overwritten before a point that has lost its room is dropped.
 	archiveSlackBytes = 32 << 20
+	// spentSlackBytes is for what an app writes while it leaves its home.
+	spentSlackBytes = 32 << 20
 )
 
 // ErrShort refuses or ends work for which a disk has no room.
@@ -36,6 +38,11 @@ func IsTight(dataBytes, freeBytes int64) bool { return IsShort(dataBytes, freeBy
 // IsShort reports whether a disk is close to refusing the writes of an app with so much data.
 func IsShort(dataBytes, freeBytes int64) bool {
 	return freeBytes < min(dataBytes, statefile.VolumeLeavesBytes)+marginBytes
+}
+
+// IsSpent reports whether a home's disk that is outvoted refuses the writes of an app with so much data, or will within moments.
+func IsSpent(dataBytes, freeBytes int64) bool {
+	return ToUnshare(min(dataBytes, LastBytes), freeBytes) < spentSlackBytes
 }
 
 // MayBeShort reports whether a disk is short for the largest of apps.

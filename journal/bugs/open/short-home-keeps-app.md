@@ -1,4 +1,4 @@
-# An app can stay for up to ten minutes on a home that is short of disk, where its writes fail.
+# An app can stay on a home that is short of disk, where its writes fail: for ten minutes, or for as long as its volatile cache does not fit there.
 
 Status: open. Rank C.
 
@@ -8,4 +8,6 @@ Status: open. Rank C.
 
 **Cause.** `leaveIfShort` in `stack/giveway` lets a stack leave a node once in ten minutes, since its images may make the next home short.
 
-**Test.** None yet.
+Keys reach another node only through the home's disk. If they do not fit, the app [stays with them](../fixed/short-home-empties-cache.md), and boots again at each try, ten minutes apart. Free some room, or delete keys. Sending them from memory to the next home would cure this.
+
+**Test.** `TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit` reaches that state. None for the rest.
