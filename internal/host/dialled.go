@@ -97,16 +97,18 @@ func (p *process) hangUp(closed chan struct{}) {
 	}
 }
 
-// cutDialled closes the node's connections to a process, such as those of tunnels.
-func (p *process) cutDialled(ctx context.Context) error {
+// shutOut closes the node's connections to a process, such as those of tunnels.
+// New ones wait for letIn, which must be called after an error too.
+func (p *process) shutOut(ctx context.Context) (letIn func(), _ error) {
+	letIn = p.holdDials()
 	p.in.mu.Lock()
 	dialled := maps.Clone(p.dialled)
 	p.in.mu.Unlock()
 	for closed, cut := range dialled {
 		cut()
 		if err := wait.On(ctx, closed); err != nil {
-			return err
+			return letIn, err
 		}
 	}
-	return nil
+	return letIn, nil
 }

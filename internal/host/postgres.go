@@ -130,8 +130,7 @@ func (d *postgresPart) ShutOut(ctx context.Context) (letIn func(), _ error) {
 	if proc == nil {
 		return func() {}, nil
 	}
-	letIn = proc.holdDials()
-	return letIn, proc.cutDialled(ctx)
+	return proc.shutOut(ctx)
 }
 
 // ListenBeside is that of backup.Database.

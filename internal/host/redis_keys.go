@@ -59,10 +59,16 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 }
 
 // addSpareKeys stops a cache whose image has just been saved, and seals what it leaves beside that, if the spec asks for it.
-// The app stays frozen, so it can have no reply that the keys do not bear out.
+// The cache runs for that, and its image lacks whatever it does then. So nobody may hear from it: the app stays frozen, and tunnels are cut.
 func (c *redisPart) addSpareKeys(ctx context.Context, sealed Sealed) (Sealed, error) {
-	if proc := c.current(); proc == nil || proc.DataFile == "" || c.in.spec.SparesKeys == nil || !c.in.spec.SparesKeys() {
+	proc := c.current()
+	if proc == nil || proc.DataFile == "" || c.in.spec.SparesKeys == nil || !c.in.spec.SparesKeys() {
 		return sealed, nil
+	}
+	letIn, err := proc.shutOut(ctx)
+	defer letIn()
+	if err != nil {
+		return Sealed{}, err
 	}
 	if err := c.stopFrozen(ctx, "its keys were saved for a reboot"); err != nil {
 		return Sealed{}, err
