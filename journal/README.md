@@ -406,6 +406,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-publishes-other-servers](bugs/fixed/site-publishes-other-servers.md) | A | A server beside `index.html` was published if its file had an unusual name. | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
+| [spare-keys-answer-tunnel](bugs/fixed/spare-keys-answer-tunnel.md) | A | After `prepare-reboot`, a cache could lack a write that it had confirmed through a tunnel. | fixed |
 | [static-page-loses-jobs](bugs/fixed/static-page-loses-jobs.md) | A | Under a static maintenance page, a durable Redis became volatile and could lose its jobs. | fixed |
 | [stop-abandons-upload](bugs/fixed/stop-abandons-upload.md) | A | An orderly stop cut off the archive's upload of the point that it had just made. | fixed |
 | [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
