@@ -71,11 +71,16 @@ func TestBadSnapshotLeavesTheStoreAlone(t *testing.T) {
 	require.Len(t, files, 2)
 }
 
+// flipByte writes in place. The volume may be mounted, and any program's stat of that reads the file.
 func flipByte(t *testing.T, path string, at int) {
-	stored, err := os.ReadFile(path)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
-	stored[at] ^= 1
-	require.NoError(t, os.WriteFile(path, stored, 0o600))
+	defer file.Close()
+	var stored [1]byte
+	_, err = file.ReadAt(stored[:], int64(at))
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{stored[0] ^ 1}, int64(at))
+	require.NoError(t, err)
 }
 
 func TestDamagedBlockIsHealedFromAnotherReplica(t *testing.T) {
