@@ -126,7 +126,7 @@ func everyRouteAnswersEachCallerAsItShould(t *testing.T, c *harness.Cluster) {
 			require.NoError(t, answer.Body.Close())
 
 			needs := routes[pattern]
-			isAboutOwn := by.name == "another account" && (needs == token.Upload || pattern == "GET /v1/apps") || by.token == forNames && needs == token.Upload
+			isAboutOwn := by.name == "another account" && (needs == token.Upload || pattern == "GET /v1/apps" || pattern == "GET /v1/caller") || by.token == forNames && needs == token.Upload
 			if slices.Contains(by.may, needs) || isAboutOwn {
 				assert.NotContains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, answer.StatusCode, "%s: %s", by.name, pattern)
 			} else {
@@ -285,6 +285,10 @@ func aReaderSeesNoSecret(t *testing.T, c *harness.Cluster) {
 		require.Contains(t, status.Failure, "does not show")
 	}
 	require.Contains(t, reader.Tidewell("ls"), "does not show")
+	wakes := func(by *harness.Cluster) string { return string(newPanel(t, by).do("GET /v1/apps/leaky/wakes")) }
+	c.Eventually("the wake tells why", func() bool { return strings.Contains(wakes(admin), "status 3") })
+	require.Contains(t, wakes(reader), "does not show")
+	require.NotRegexp(t, "sesame|status 3", wakes(reader))
 	require.NotContains(t, reader.Tidewell("status", "leaky", "--json")+reader.Tidewell("history", "leaky"), "sesame")
 
 	admin.Deploy("visited", serverFolder(t), "--no-start")

@@ -136,7 +136,7 @@ func TestAControlPanelNeedsOnlyTheOpenAPIFile(t *testing.T) {
 		"GET /v1/apps/shop;GET /v1/apps/copy;DELETE /v1/apps/copy;GET /v1/apps?limit=1;GET /v1/apps/shop/releases;GET /v1/apps/shop/points",
 		"GET /v1/apps/shop/logs?lines=10;GET /v1/apps/shop/requests?lines=10&status=2xx;GET /v1/apps/shop/usage?by=hour",
 		"GET /v1/accounts/acme;GET /v1/accounts/acme/apps;GET /v1/accounts/acme/usage?by=day;GET /v1/accounts/acme/audit?limit=5&app=shop",
-		"GET /v1/accounts/acme/tokens;DELETE /v1/accounts/acme/tokens/alice",
+		"GET /v1/caller;GET /v1/apps/shop/wakes;GET /v1/accounts/acme/tokens;DELETE /v1/accounts/acme/tokens/alice",
 	}, ";"), ";") {
 		p.do("%s", call)
 	}

@@ -26,6 +26,7 @@ var callNames = map[string]string{
 	"DELETE /v1/tokens/{token}":            "revoke-token",
 	"GET /v1/top":                          "rank-apps",
 	"GET /v1/wakes":                        "list-wakes",
+	"GET /v1/caller":                       "show-caller",
 	"GET /v1/audit":                        "read-audit",
 
 	"GET /v1/accounts":                             "list-accounts",
@@ -48,6 +49,7 @@ var callNames = map[string]string{
 	"GET /v1/apps/{name}/logs":              "read-logs",
 	"GET /v1/apps/{name}/requests":          "read-requests",
 	"GET /v1/apps/{name}/usage":             "read-usage",
+	"GET /v1/apps/{name}/wakes":             "list-app-wakes",
 	"POST /v1/apps/{name}/builds":           "build",
 	"GET /v1/apps/{name}/domains":           "list-domains",
 	"PUT /v1/apps/{name}/domains/{host}":    "add-domain",

@@ -3,6 +3,7 @@ package api
 import (
 	"tidewell/internal/app"
 	"tidewell/internal/host"
+	"tidewell/internal/stack"
 	"tidewell/internal/user/client"
 )
 
@@ -22,14 +23,26 @@ func appForReader(a client.App) client.App {
 }
 
 func statusForReader(s client.Status) client.Status {
-	shown := client.Status{
+	return client.Status{
 		App: appForReader(s.App), Parts: s.Parts, ID: s.ID, URL: s.URL, Epoch: s.Epoch, Level: s.Level, Awaited: s.Awaited, RolledBack: s.RolledBack,
 		OutdatedParts: s.OutdatedParts, Behind: s.Behind, Short: s.Short, Unconfirmed: s.Unconfirmed, WokenBy: s.WokenBy,
 		DiskUsedBytes: s.DiskUsedBytes, DiskLimitBytes: s.DiskLimitBytes, Archive: s.Archive, Origin: s.Origin, Off: s.Off,
-		Details: map[app.Part]host.PartStatus{}, Background: app.Background{NextWake: s.NextWake},
+		Details: partsForReader(s.Details), Background: app.Background{NextWake: s.NextWake},
 	}
-	for part, d := range s.Details {
-		shown.Details[part] = host.PartStatus{State: d.State, Origin: d.Origin, Asked: d.Asked, Ready: d.Ready, Phases: d.Phases, BytesRead: d.BytesRead, Faults: d.Faults}
+}
+
+func partsForReader(parts map[app.Part]host.PartStatus) map[app.Part]host.PartStatus {
+	shown := map[app.Part]host.PartStatus{}
+	for part, d := range parts {
+		shown[part] = host.PartStatus{State: d.State, Origin: d.Origin, Asked: d.Asked, Ready: d.Ready, Phases: d.Phases, BytesRead: d.BytesRead, Faults: d.Faults, FaultTime: d.FaultTime}
+	}
+	return shown
+}
+
+func wakeForReader(w stack.Wake) stack.Wake {
+	shown := stack.Wake{ID: w.ID, Epoch: w.Epoch, Cause: w.Cause, Began: w.Began, Why: w.Why, Claim: w.Claim, Took: w.Took, Parts: partsForReader(w.Parts)}
+	if w.Failure != "" {
+		shown.Failure = withheld
 	}
 	return shown
 }

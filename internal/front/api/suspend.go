@@ -130,7 +130,7 @@ func (a *API) haveFollow(r *http.Request, id app.ID) error {
 
 // checkInGoodStanding leaves the tokens of a suspended account only what shows them that it is.
 func (a *API) checkInGoodStanding(ctx context.Context, grant token.Grant, needs token.Action) error {
-	if grant.Account == "" || needs == token.View || needs == token.Browse {
+	if grant.Account == "" || outlastsSuspension(needs) {
 		return nil
 	}
 	owner, err := a.accounts().Get(ctx, grant.Account)

@@ -32,26 +32,41 @@ func (a *API) serveWakes(context.Context, peer.ID, struct{}) ([]byte, error) {
 	return json.Marshal(a.Stacks.RecentWakes())
 }
 
-// listWakes answers with recent wakes, newest first: those of one app, or a sample of all.
+// listWakes answers with those of one app, or a sample of all.
 func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
-	nodes := a.Cluster.Members.From(a.peers.Self(), maxWakeNodes)
-	var only app.ID
-	if name := r.FormValue("app"); name != "" {
-		if err := app.CheckName(name); err != nil {
-			return badRequest(err)
-		}
-		entry, err := a.Router.Refresh(r.Context(), name)
-		if err != nil {
-			return err
-		}
-		only, nodes = entry.ID, nil
-		for _, id := range entry.Replicas {
-			if node, ok := a.Cluster.Members.Get(id); ok {
-				nodes = append(nodes, node)
-			}
+	name := r.FormValue("app")
+	if name == "" {
+		return Answer(w, a.recentWakes(r.Context(), a.Cluster.Members.From(a.peers.Self(), maxWakeNodes), ""), nil)
+	} else if err := app.CheckName(name); err != nil {
+		return badRequest(err)
+	}
+	r.SetPathValue("name", name)
+	return a.listAppWakes(w, r)
+}
+
+func (a *API) listAppWakes(w http.ResponseWriter, r *http.Request) error {
+	entry, err := a.namedApp(r)
+	if err != nil {
+		return err
+	}
+	var nodes []member.Node
+	for _, id := range entry.Replicas {
+		if node, ok := a.Cluster.Members.Get(id); ok {
+			nodes = append(nodes, node)
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), summariesTimeout)
+	wakes := a.recentWakes(r.Context(), nodes, entry.ID)
+	if callerOf(r).isReader() {
+		for i := range wakes {
+			wakes[i].Wake = wakeForReader(wakes[i].Wake)
+		}
+	}
+	return Answer(w, wakes, nil)
+}
+
+// recentWakes returns the newest first. Without only, it takes every stack's.
+func (a *API) recentWakes(ctx context.Context, nodes []member.Node, only app.ID) []NodeWake {
+	ctx, cancel := context.WithTimeout(ctx, summariesTimeout)
 	defer cancel()
 	var mu sync.Mutex // guards all
 	all := []NodeWake{}
@@ -77,5 +92,5 @@ func (a *API) listWakes(w http.ResponseWriter, r *http.Request) error {
 	}
 	calls.Wait()
 	slices.SortFunc(all, func(x, y NodeWake) int { return y.Began.Compare(x.Began) })
-	return Answer(w, all[:min(len(all), maxWakes)], nil)
+	return all[:min(len(all), maxWakes)]
 }

@@ -12,7 +12,14 @@ import (
 var assets embed.FS
 
 // Patterns lists the paths that Handler serves.
-var Patterns = []string{"GET /{$}", "GET /dashboard.js", "GET /charts.js", "GET /waterfall.js", "GET /panel.js", "GET /dom.js", "GET /dashboard.css"}
+func Patterns() []string {
+	patterns := []string{"GET /{$}"}
+	files, _ := assets.ReadDir("assets") // it is embedded
+	for _, file := range files {
+		patterns = append(patterns, "GET /"+file.Name())
+	}
+	return patterns
+}
 
 // Handler serves the page and its files.
 func Handler() http.Handler {

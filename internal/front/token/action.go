@@ -68,6 +68,14 @@ func (g Grant) Allows(action Action, name string) bool {
 	return action == Monitor && g.Metrics
 }
 
+// AllowsForSome is Allows for an account's token, given an app that it covers.
+func (g Grant) AllowsForSome(action Action) bool {
+	if action.IsAboutApp() {
+		g.Patterns = nil
+	}
+	return g.Allows(action, "any")
+}
+
 // Covers reports whether an app's name is among the token's.
 func (g Grant) Covers(name string) bool {
 	if g.Account == "" {

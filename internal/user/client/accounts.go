@@ -29,6 +29,16 @@ type Account struct {
 	DomainProof string `json:"domain_proof"`
 }
 
+// Caller describes the token of a call. The cluster's own has only Calls.
+type Caller struct {
+	Token     string     `json:"token,omitempty"`
+	Account   string     `json:"account,omitempty"`
+	Role      token.Role `json:"role,omitempty"`
+	Suspended bool       `json:"suspended,omitempty"`
+	// Calls names those that the token allows now, for the apps that it covers.
+	Calls []string `json:"calls"`
+}
+
 // AccountChange has the ceilings that are to be set.
 type AccountChange struct {
 	Apps *int `json:"apps,omitempty"`

@@ -1,6 +1,7 @@
 // @ts-check
 // Draws and sums up many wakes.
 import { svg } from "./dom.js";
+import { when } from "./units.js";
 
 /**
  * @typedef {{name: string, start: string, took_ns: number}} Phase
@@ -8,7 +9,8 @@ import { svg } from "./dom.js";
  * @typedef {{name: string, node: string, epoch: number, cause: string, failure?: string, began: string, claim_ns: number, took_ns: number, parts: Record<string, Part>}} Wake
  */
 
-const WIDTH = 600;
+/** A chart is drawn narrower on a phone, where scaling would leave its text too small. */
+export const chartWidth = () => Math.min(600, innerWidth - 50);
 
 /** @param {number} ns */
 export const ms = (ns) => ns / 1e6;
@@ -24,25 +26,25 @@ export function kind(wake) {
  * @returns {Element}
  */
 export function latencyPlot(wakes) {
-  const [left, top, bottom, decades] = [60, 10, 270, 4];
+  const [width, left, top, bottom, decades] = [chartWidth(), 60, 10, 210, 4];
   const [first, last] = [wakes[wakes.length - 1], wakes[0]].map((wake) => Date.parse(wake.began));
   /** @param {number} time */
-  const x = (time) => left + 6 + ((WIDTH - left - 12) * (time - first)) / Math.max(1, last - first);
+  const x = (time) => left + 6 + ((width - left - 12) * (time - first)) / Math.max(1, last - first);
   /** @param {number} took */
   const y = (took) => bottom - ((bottom - top) * Math.min(decades, Math.max(0, Math.log10(took)))) / decades;
 
   const grid = [1, 10, 100, 1000, 10000].flatMap((took) => [
-    svg("line", { x1: left, x2: WIDTH, y1: y(took), y2: y(took) }),
+    svg("line", { x1: left, x2: width, y1: y(took), y2: y(took) }),
     svg("text", { x: left - 6, y: y(took) + 4, "text-anchor": "end" }, took < 1000 ? `${took} ms` : `${took / 1000} s`),
   ]);
   const times = [
-    svg("text", { x: left, y: bottom + 18 }, new Date(first).toLocaleTimeString()),
-    svg("text", { x: WIDTH, y: bottom + 18, "text-anchor": "end" }, new Date(last).toLocaleTimeString()),
+    svg("text", { x: left, y: bottom + 18 }, when(first)),
+    svg("text", { x: width, y: bottom + 18, "text-anchor": "end" }, when(last)),
   ];
   const points = wakes.map((wake) =>
     svg("circle", { class: kind(wake), cx: x(Date.parse(wake.began)), cy: y(ms(wake.took_ns)), r: 4 },
       svg("title", {}, `${wake.name}: ${ms(wake.took_ns).toFixed(1)} ms${wake.failure ? `, ${wake.failure}` : ""}`)));
-  return svg("svg", { viewBox: `0 0 ${WIDTH} 295` }, ...grid, ...times, ...points);
+  return svg("svg", { viewBox: `0 0 ${width} ${bottom + 25}`, role: "img", "aria-label": percentiles(wakes) }, ...grid, ...times, ...points);
 }
 
 /**

@@ -1,46 +1,55 @@
 // @ts-check
 // Signs in, and keeps the page up to date from the API. Looking wakes no app.
+// What a token does not allow is hidden for the reader's sake. Only the API's checks count.
+import { act } from "./actions.js";
+import { hasToken, isRefusal, signIn, signOut } from "./api.js";
 import { latencyPlot, percentiles } from "./charts.js";
-import { badge, byId, html, update } from "./dom.js";
-import { clearPanel, showPanel } from "./panel.js";
+import { badge, byId, html, input, row, update } from "./dom.js";
+import { NO_WAKE, clearPanel, showLog, showPanel } from "./panel.js";
+import { historyTable, releasesTable, requestsTable } from "./records.js";
+import { bytes, when } from "./units.js";
+import { usageCharts, usageQuery } from "./usage.js";
+import { LIVE_MS, View } from "./view.js";
 import { waterfall } from "./waterfall.js";
 
 /**
- * @typedef {{name: string, state: string, version: number, owner: string, replicas: string[], failure?: string, home_silent?: boolean, error?: string}} App
+ * @typedef {{name: string, state: string, version: number, owner: string, replicas: string[], failure?: string, home_silent?: boolean, error?: string, suspension?: object, disk_bytes?: number, last_used?: string}} App
  * @typedef {{name: string, state: string, http: string, zone: string}} ClusterNode
- * @typedef {(path: string) => Promise<any>} Get
+ * @typedef {{token?: string, account?: string, role?: string, suspended?: boolean, calls: string[]}} Caller
+ * @typedef {import("./view.js").Get} Get
  */
 
-const REFRESH_MS = 3000;
-const STALE_MS = 9000;
-const PATIENCE_MS = 15000; // the API waits 10 s for a quorum, and then says that it has none
 const PAGE = 25;
-
-/** @param {string} id */
-const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
+const USAGE_MS = 30000;
 
 const chosenName = () => location.hash.slice(1);
 
-let answeredAt = 0;
+/** @type {Caller | undefined} */
+let caller;
+/** @type {any} the status of the app in the panel, once that has come */
+let opened;
+/** @type {import("./records.js").Release[]} */
+let releases = [];
 
-/**
- * @param {string} path
- * @param {AbortSignal} signal
- * @returns {Promise<any>}
- */
-async function fetchJSON(path, signal) {
-  const token = String.fromCharCode(...new TextEncoder().encode(sessionStorage.token)); // a header takes only bytes
-  const response = await fetch(`v1/${path}`, { signal, headers: { Authorization: `Bearer ${token}`, Accept: "application/json" } });
-  answeredAt = Date.now();
-  // A node that is still joining answers in plain text.
-  const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : { error: await response.text() };
-  if (response.status === 401 || response.status === 403) sessionStorage.removeItem("token");
-  if (!response.ok) throw new Error(body.error || `Status ${response.status} from ${location.host}.`, { cause: response.status });
-  return body;
+/** @param {string} call its operationId */
+const may = (call) => Boolean(caller?.calls.includes(call));
+/** @param {string} call */
+const mayChange = (call) => may(call) && !opened.suspension;
+
+/** @param {Get} get */
+async function showCaller(get) {
+  /** @type {Caller} */
+  const now = await get("caller").catch((error) => {
+    if (isRefusal(error, 403)) signOut("This page needs a token of an account, or the cluster's own.");
+    throw error;
+  });
+  if (JSON.stringify(now) === JSON.stringify(caller)) return;
+  caller = now;
+  document.body.classList.toggle("operator", !now.account);
+  update(byId("who"), now.account ? [`${now.token}, role ${now.role} `, now.suspended ? badge("suspended") : ""] : []);
+  for (const part of document.querySelectorAll("[data-needs]")) part.toggleAttribute("hidden", !may(part.getAttribute("data-needs") ?? ""));
+  for (const view of views) if (view !== identity) view.restart();
 }
-
-/** @type {(key: string, ...cells: (Node | string)[]) => Element} */
-const row = (key, ...cells) => html("tr", { "data-key": key }, ...cells.map((cell) => html("td", {}, cell)));
 
 /** @type {string[]} the name that each page so far has ended with */
 let pageEnds = [];
@@ -56,9 +65,9 @@ async function showApps(get) {
   const apps = page.items.slice(0, PAGE);
   pageEnd = page.items.length > PAGE ? apps[PAGE - 1].name : (page.next ?? "");
   update(byId("apps"), apps.map((app) => {
-    const state = html("span", { title: app.error ?? app.failure ?? "" }, badge(app.state));
+    const state = html("span", { title: app.error ?? app.failure ?? "" }, badge(app.state), app.suspension ? badge("suspended") : "");
     const home = html("span", {}, `${app.owner} `, app.home_silent ? badge("silent") : "");
-    return row(app.name, html("a", { href: `#${app.name}` }, app.name), state, `v${app.version}`, home, app.replicas.join(", "));
+    return row(app.name, html("a", { href: `#${app.name}` }, app.name), state, `v${app.version}`, home, app.replicas.join(", "), bytes(app.disk_bytes ?? 0), app.last_used ? when(app.last_used) : "");
   }));
   input("previous").disabled = !pageEnds.length;
   input("next").disabled = !pageEnd;
@@ -76,17 +85,36 @@ async function showNodes(get) {
   update(byId("more-nodes"), all.next ? [`Those that are down, and the first ${PAGE}.`] : []);
 }
 
+/** @param {string} reason */
+function closePanel(reason) {
+  [opened, releases] = [undefined, []];
+  clearPanel(chosenName(), reason);
+  for (const view of details) view.restart(); // which drops the answers that are on their way
+}
+
 /** @param {Get} get */
 async function showChosenApp(get) {
-  const name = encodeURIComponent(chosenName());
-  byId("app").hidden = !name;
-  if (!name) return;
+  const path = `apps/${encodeURIComponent(chosenName())}`;
+  byId("app").hidden = !chosenName();
+  if (!chosenName()) return;
+  const missing = "There is no such app. It may have been destroyed.";
+  if (/^\.+$/.test(chosenName())) return closePanel(missing); // a URL would resolve it
   try {
-    const [status, lines, wakes] = await Promise.all([get(`apps/${name}`), get(`apps/${name}/logs?lines=40`), get(`wakes?app=${name}`)]);
-    showPanel(status, lines, wakes[0]);
+    const [status, wakes] = await Promise.all([get(path), get(`${path}/wakes`)]);
+    if (opened && opened.id !== status.id) closePanel("");
+    const before = opened;
+    opened = status;
+    showPanel(status, wakes);
+    byId("restart").hidden = !mayChange("deploy");
+    if (!before) {
+      for (const view of details) view.restart();
+      byId("app").scrollIntoView({ block: "nearest" });
+    } else if (before.version !== status.version || Boolean(before.suspension) !== Boolean(status.suspension)) {
+      releaseList.refresh();
+    }
   } catch (error) {
-    if (!(error instanceof Error && (error.cause === 404 || error.cause === 400))) throw error; // 400: no app can have that name
-    clearPanel(chosenName(), "There is no such app. It may have been destroyed.");
+    if (!isRefusal(error, 400, 403, 404)) throw error; // 400: no app can have that name
+    closePanel(isRefusal(error, 403) ? "Your token does not cover this app." : missing);
   }
 }
 
@@ -96,66 +124,72 @@ async function showWakes(get) {
   const wakes = await get("wakes");
   update(byId("waterfalls"), wakes.slice(0, 6).map(waterfall));
   update(byId("latency"), wakes.length ? [latencyPlot(wakes)] : []);
-  update(byId("percentiles"), [wakes.length ? percentiles(wakes) : "The nodes that answered remember no wake."]);
+  update(byId("percentiles"), [wakes.length ? percentiles(wakes) : NO_WAKE]);
 }
 
-/**
- * @param {Error} error
- * @param {boolean} timedOut
- */
-function explain(error, timedOut) {
-  if (timedOut && Date.now() - answeredAt < STALE_MS) return `${location.host} answers, but is still waiting for other nodes.`;
-  return timedOut || error instanceof TypeError ? `No answer from ${location.host}. Every node serves this page.` : error.message;
+/** @param {Get} get */
+async function showAccountUsage(get) {
+  const step = input("account-step").value;
+  const bill = await get(`accounts/${caller?.account}/usage?${usageQuery(step)}`);
+  update(byId("account-usage"), usageCharts(bill, bill.apps.flatMap((/** @type {any} */ app) => app.periods ?? []), step));
 }
 
-/** A view keeps some sections of the page fresh, at its own pace, so a slow one holds no other up. */
-class View {
-  shownAt = Date.now();
-  problem = "";
-  #latest = new AbortController();
-
-  /**
-   * @param {(get: Get) => Promise<void>} show
-   * @param {string[]} sections
-   */
-  constructor(show, ...sections) {
-    this.show = show;
-    this.sections = sections.map(byId);
-  }
-
-  /** Refreshes now and from now on. What an earlier call still waits for is dropped. */
-  async refresh() {
-    this.#latest.abort();
-    const { signal } = (this.#latest = new AbortController());
-    if (sessionStorage.token && !document.hidden) {
-      const patience = AbortSignal.timeout(PATIENCE_MS);
-      try {
-        await this.show((path) => fetchJSON(path, AbortSignal.any([signal, patience])));
-        [this.shownAt, this.problem] = [Date.now(), ""];
-      } catch (error) {
-        if (signal.aborted) return;
-        this.problem = explain(/** @type {Error} */ (error), patience.aborted);
-      }
-    }
-    showFreshness();
-    setTimeout(() => signal.aborted || this.refresh(), REFRESH_MS);
-  }
+/** @param {Get} get */
+async function showAppUsage(get) {
+  const step = input("app-step").value;
+  const usage = await get(`apps/${opened.name}/usage?${usageQuery(step)}`);
+  update(byId("app-usage"), usageCharts(usage, usage.periods ?? [], step));
 }
 
-const [list, panel] = [new View(showApps, "list"), new View(showChosenApp, "app")];
-const views = [list, panel, new View(showNodes, "members"), new View(showWakes, "recent", "plot")];
-const refreshAll = () => views.forEach((view) => view.refresh());
+/** @param {Get} get */
+async function showAppLog(get) {
+  showLog(await get(`apps/${opened.name}/logs?lines=40`));
+  update(byId("log-read"), [`Read at ${when(Date.now())}`]);
+}
+
+/** @param {Get} get */
+async function showRequests(get) {
+  update(byId("app-requests"), [requestsTable(await get(`apps/${opened.name}/requests?lines=100&${input("request-filter").value}`))]);
+  update(byId("requests-read"), [`The last 100 at most, read at ${when(Date.now())}`]);
+}
+
+/** @param {Get} get */
+async function showReleases(get) {
+  releases = await get(`apps/${opened.name}/releases`);
+  update(byId("app-releases"), [releasesTable(releases, mayChange("deploy"))]);
+}
+
+/** @param {Get} get */
+async function showHistory(get) {
+  update(byId("app-history"), historyTable(await get(`apps/${opened.name}/points`), mayChange("rewind")));
+}
+
+/** @param {string} call */
+const ofApp = (call) => () => Boolean(opened) && may(call);
+// Each read of logs, requests or releases takes a line of the audit. Polling would bury an account's, and spend its token's day.
+const onRequest = () => Infinity;
+
+const identity = new View(showCaller, [], hasToken);
+const list = new View(showApps, ["list"], () => may("list-apps"));
+const panel = new View(showChosenApp, ["app", "wake-times"], () => may("show-app"));
+const accountUsage = new View(showAccountUsage, ["account"], () => Boolean(caller?.account), () => USAGE_MS);
+const appUsage = new View(showAppUsage, ["usage"], ofApp("read-usage"), () => USAGE_MS);
+const log = new View(showAppLog, ["log"], ofApp("read-logs"), () => (opened?.account ? onRequest() : LIVE_MS));
+const requests = new View(showRequests, ["requests"], ofApp("read-requests"), onRequest);
+const releaseList = new View(showReleases, ["releases"], ofApp("read-releases"), onRequest);
+const points = new View(showHistory, ["history"], ofApp("list-points"));
+const details = [appUsage, log, requests, releaseList, points];
+const views = [
+  identity, list, panel, new View(showNodes, ["members"], () => may("list-nodes")), new View(showWakes, ["recent", "plot"], () => may("list-wakes")), accountUsage, ...details,
+];
 
 function showFreshness() {
-  const signedIn = Boolean(sessionStorage.token);
-  byId("sign-in").hidden = signedIn;
-  byId("sign-out").hidden = byId("cluster").hidden = byId("age").hidden = !signedIn;
-  const ages = views.map((view) => Date.now() - view.shownAt);
-  views.forEach((view, i) => {
-    for (const section of view.sections) section.classList.toggle("stale", view.problem !== "" || ages[i] > STALE_MS);
-  });
-  update(byId("age"), [`Updated ${Math.floor(Math.max(...ages) / 1000)} s ago`]);
-  update(byId("problem"), [views.find((view) => view.problem)?.problem ?? ""]);
+  byId("sign-in").hidden = hasToken();
+  byId("sign-out").hidden = !hasToken();
+  byId("cluster").hidden = byId("age").hidden = !caller;
+  for (const view of views) view.markIfStale();
+  update(byId("age"), [`Updated ${Math.floor(Math.max(...views.map((view) => view.liveAge())) / 1000)} s ago`]);
+  update(byId("problem"), [hasToken() ? (views.find((view) => view.problem)?.problem ?? "") : (sessionStorage.farewell ?? "")]);
 }
 
 /** @param {string[]} ends */
@@ -165,21 +199,22 @@ function turnTo(ends) {
 }
 
 function openPanel() {
-  clearPanel(chosenName(), "Loading…");
+  closePanel("Loading…");
   panel.refresh();
+  byId("app").hidden = !chosenName();
+  byId("app-name").focus({ preventScroll: true });
   byId("app").scrollIntoView({ block: "nearest" });
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.token = input("token").value.trim();
+  signIn(input("token").value.trim());
   input("token").value = "";
-  for (const view of views) [view.shownAt, view.problem] = [Date.now(), ""];
-  refreshAll();
+  identity.restart();
 });
 byId("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem("token");
-  location.reload();
+  history.replaceState(null, "", location.pathname);
+  signOut("");
 });
 for (const filter of ["prefix", "state"]) byId(filter).addEventListener("input", () => turnTo([]));
 byId("previous").addEventListener("click", () => turnTo(pageEnds.slice(0, -1)));
@@ -187,7 +222,16 @@ byId("next").addEventListener("click", () => pageEnd && turnTo([...pageEnds, pag
 byId("apps").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLAnchorElement && target.hash === location.hash) openPanel(); // no hashchange follows
 });
+for (const [id, view] of Object.entries({ "account-step": accountUsage, "app-step": appUsage, "request-filter": requests })) byId(id).addEventListener("input", () => view.refresh());
+for (const [id, view] of Object.entries({ "log-again": log, "requests-again": requests, "releases-again": releaseList })) byId(id).addEventListener("click", () => view.refresh());
+byId("cluster").addEventListener("click", async ({ target }) => {
+  if (!(target instanceof HTMLElement && target.dataset.action)) return;
+  if (await act(target.dataset.action, opened, Number(target.dataset.to), releases)) for (const view of [list, panel, points, log]) view.refresh();
+});
 addEventListener("hashchange", openPanel);
-document.addEventListener("visibilitychange", refreshAll);
+// The next to sign in must not find what the last was shown.
+addEventListener("signout", () => (caller ? location.reload() : showFreshness()));
+document.addEventListener("visibilitychange", () => views.forEach((view) => view.isPolled() && view.refresh()));
+View.onSettled = showFreshness;
 setInterval(showFreshness, 1000);
-refreshAll();
+identity.refresh();

@@ -24,6 +24,23 @@ export const svg = builder("http://www.w3.org/2000/svg");
 /** @param {string} state */
 export const badge = (state) => html("span", { class: "state", "data-state": state }, state);
 
+/** @param {string} id */
+export const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
+
+/** @type {(key: string | number, ...cells: (Node | string)[]) => Element} */
+export const row = (key, ...cells) => html("tr", { "data-key": key }, ...cells.map((cell) => html("td", {}, cell)));
+
+/** @param {string} text */
+export const note = (text) => html("p", { class: "note" }, text);
+
+/**
+ * @param {string[]} heads
+ * @param {Element[]} rows
+ * @param {string} none stands for a table without rows
+ */
+export const table = (heads, rows, none) =>
+  rows.length ? html("table", {}, html("thead", {}, html("tr", {}, ...heads.map((head) => html("th", {}, head)))), html("tbody", {}, ...rows)) : note(none);
+
 /** @param {Node} node */
 const identity = (node) => `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
 
@@ -54,7 +71,8 @@ export function update(parent, children) {
 function patch(old, node) {
   if (old.isEqualNode(node)) return;
   if (old instanceof Element && node instanceof Element) {
-    for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+    // Whether a <details> is open is the reader's choice.
+    for (const name of old.getAttributeNames()) if (!node.hasAttribute(name) && name !== "open") old.removeAttribute(name);
     for (const { name, value } of node.attributes) old.setAttribute(name, value);
     update(old, [...node.childNodes]);
   } else {

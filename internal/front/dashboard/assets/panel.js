@@ -1,10 +1,13 @@
 // @ts-check
 // Draws the panel of the chosen app.
-import { badge, byId, html, update } from "./dom.js";
+import { latencyPlot, percentiles } from "./charts.js";
+import { badge, byId, html, note, update } from "./dom.js";
+import { when } from "./units.js";
 import { waterfall } from "./waterfall.js";
 
 /** @typedef {{time: string, source: string, text: string}} LogLine */
 
+export const NO_WAKE = "The nodes that answered remember no wake.";
 const TERMINAL_CODE = /\x1b\[[0-?]*[ -/]*[@-~]/g;
 
 /**
@@ -20,11 +23,12 @@ function facts(status) {
   ];
   /** @type {[string, Node | string | undefined][]} */
   const all = [
-    ["URL", status.url], ["Failing because", status.failure], ["Warning", warnings.filter(Boolean).join("; ")], ["Behind", status.behind?.join(", ")],
+    ["URL", status.url], ["Release", `v${status.version}`], ["Suspended", status.suspension && "by the operator, so nothing wakes or changes it"],
+    ["Failing because", status.failure], ["Warning", warnings.filter(Boolean).join("; ")], ["Behind", status.behind?.join(", ")],
     ["Short of disk", status.short?.join(", ")],
     ["Woken by", [status.woken_by, status.woken_by_request].filter(Boolean).join(" ")], ["Awake because", status.awake_because],
   ];
-  for (const [part, { state, note }] of Object.entries(status.details)) all.push([part, note ? `${state}${state === "stopped" ? "" : "; earlier"}: ${note}` : state]);
+  for (const [part, { state, note: why }] of Object.entries(status.details ?? {})) all.push([part, why ? `${state}${state === "stopped" ? "" : "; earlier"}: ${why}` : state]);
   for (const { name, state, restarts } of status.workers ?? []) {
     all.push([`process ${name}`, html("span", { class: state.startsWith("exited") ? "failed" : "" }, `${state}; restarts: ${restarts}`)]);
   }
@@ -46,27 +50,33 @@ const lineKey = (lines, i) => `${lines[i].time} ${lines.slice(i).filter(({ time 
 export function clearPanel(name, reason) {
   update(byId("app-name"), [name]);
   update(byId("app-missing"), [reason]);
-  byId("app-body").hidden = true;
+  byId("app-body").hidden = byId("app-details").hidden = true;
+  for (const filled of document.querySelectorAll("[data-of-app]")) filled.replaceChildren();
 }
 
 /**
  * @param {any} status
- * @param {LogLine[]} lines
- * @param {import("./charts.js").Wake | undefined} lastWake
+ * @param {import("./charts.js").Wake[]} wakes newest first
  */
-export function showPanel(status, lines, lastWake) {
+export function showPanel(status, wakes) {
+  const [lastWake] = wakes;
   update(byId("app-name"), [status.name, badge(status.state)]);
   update(byId("app-missing"), []);
   update(byId("app-facts"), facts(status).flatMap(([term, fact]) => (fact ? [html("dt", { "data-key": term }, term), html("dd", { "data-key": term }, fact)] : [])));
   const mayBeOld = lastWake && !(lastWake.epoch >= status.epoch); // nodes of an earlier release give no epoch
   update(byId("app-wake-title"), [mayBeOld ? "An earlier wake. A later one may be missing, if its node is away or has restarted" : "Last wake"]);
-  update(byId("app-wake"), [lastWake ? waterfall(lastWake) : html("p", { class: "note" }, "The nodes that answered remember no wake.")]);
+  update(byId("app-wake"), [lastWake ? waterfall(lastWake) : note(NO_WAKE)]);
+  update(byId("app-latency"), wakeTimes(wakes));
+  byId("app-body").hidden = byId("app-details").hidden = false;
+}
 
-  const [body, log] = [byId("app-body"), byId("app-log")];
-  const opening = body.hidden;
-  const following = opening || log.scrollHeight - log.scrollTop - log.clientHeight < 2;
-  body.hidden = false;
-  update(log, lines.map((line, i) => html("div", { "data-key": lineKey(lines, i) }, `${new Date(line.time).toLocaleTimeString()} ${line.source}: ${line.text.replace(TERMINAL_CODE, "")}`)));
+/** @param {import("./charts.js").Wake[]} wakes */
+const wakeTimes = (wakes) => (wakes.length ? [latencyPlot(wakes), note(percentiles(wakes))] : [note(NO_WAKE)]);
+
+/** @param {LogLine[]} lines */
+export function showLog(lines) {
+  const log = byId("app-log");
+  const following = log.scrollHeight - log.scrollTop - log.clientHeight < 2;
+  update(log, lines.map((line, i) => html("div", { "data-key": lineKey(lines, i) }, `${when(line.time)} ${line.source}: ${line.text.replace(TERMINAL_CODE, "")}`)));
   if (following) log.scrollTop = log.scrollHeight;
-  if (opening) byId("app").scrollIntoView({ block: "nearest" });
 }

@@ -1,7 +1,8 @@
 // @ts-check
 // Draws where the time of one wake went.
-import { kind, ms } from "./charts.js";
+import { chartWidth, kind, ms } from "./charts.js";
 import { html, svg } from "./dom.js";
+import { duration, when } from "./units.js";
 
 /**
  * @typedef {import("./charts.js").Wake} Wake
@@ -9,10 +10,7 @@ import { html, svg } from "./dom.js";
  * @typedef {Span & {color: string, count?: number, phases?: Span[]}} Row
  */
 
-const [LEFT, RIGHT, WIDTH, ROW] = [86, 500, 600, 15];
-
-/** @param {number} took in ms */
-const duration = (took) => (took < 1000 ? `${took.toFixed(took < 10 ? 1 : 0)} ms` : `${(took / 1000).toFixed(2)} s`);
+const [LEFT, MARGIN, ROW] = [86, 100, 15];
 
 /**
  * Date.parse drops what is finer than a millisecond.
@@ -62,16 +60,17 @@ function ticks(total) {
  */
 export function waterfall(wake) {
   const total = ms(wake.took_ns);
+  const width = chartWidth();
   const drawn = rows(wake);
   const bottom = drawn.length * ROW;
   /** @param {number} time */
-  const x = (time) => LEFT + (RIGHT - LEFT) * Math.min(1, Math.max(0, time / total));
+  const x = (time) => LEFT + (width - MARGIN - LEFT) * Math.min(1, Math.max(0, time / total));
   /** @type {(span: Span, color: string, y: number) => Element} */
   const bar = ({ label, from, took }, color, y) =>
     svg("rect", { class: color, x: x(from), y: y + 3, width: Math.max(1, x(from + took) - x(from)), height: ROW - 5 },
       svg("title", {}, `${label}: ${duration(took)}`));
 
-  const axis = ticks(total).flatMap((time) => [
+  const axis = ticks(total).filter((_, i) => width > 450 || i % 2 === 0).flatMap((time) => [
     svg("line", { x1: x(time), x2: x(time), y1: 0, y2: bottom + 2 }),
     svg("text", { class: "tick", x: x(time), y: bottom + 14, "text-anchor": "middle" }, total < 2000 ? `${time} ms` : `${time / 1000} s`),
   ]);
@@ -80,10 +79,10 @@ export function waterfall(wake) {
       svg("text", { x: 0, y: i * ROW + 12 }, row.label),
       bar(row, row.phases ? `${row.color} waiting` : row.color, i * ROW),
       ...(row.phases ?? []).map((phase) => bar(phase, row.color, i * ROW)),
-      svg("text", { x: WIDTH, y: i * ROW + 12, "text-anchor": "end" }, (row.count ? `${row.count} in ` : "") + duration(row.took))));
+      svg("text", { x: width, y: i * ROW + 12, "text-anchor": "end" }, (row.count ? `${row.count} in ` : "") + duration(row.took))));
   const outcome = wake.failure ? `${wake.failure}; awaited for ${duration(total)}` : `${duration(total)}, ${kind(wake)}`;
-  const caption = ` ${outcome}, on ${wake.node}, for a ${wake.cause}, at ${new Date(wake.began).toLocaleTimeString()}`;
+  const caption = ` ${outcome}, on ${wake.node}, for a ${wake.cause}, at ${when(wake.began)}`;
   return html("figure", { "data-key": `${wake.name} ${wake.began}` },
     html("figcaption", { class: wake.failure ? "failed" : "" }, html("b", {}, wake.name), caption),
-    svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}` }, ...axis, ...bars));
+    svg("svg", { viewBox: `0 0 ${width} ${bottom + 18}` }, ...axis, ...bars));
 }
