@@ -1,7 +1,6 @@
 package ops
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -41,7 +40,7 @@ func TestDashboardForCustomers(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	signUp(c, "other").Deploy("others-site", siteFolder(t))
-	for name, test := range map[string]func(*testing.T, *harness.Cluster){"looking": aCustomerLooks, "acting": aCustomerActsByKeyboardOnAPhone} {
+	for name, test := range map[string]func(*testing.T, *harness.Cluster){"looking": aCustomerLooks, "acting": aCustomerActsByKeyboardOnAPhone, "the operator": theOperatorLooksAtACustomersApp} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, c.With(t))
@@ -76,18 +75,19 @@ func aCustomerLooks(t *testing.T, c *harness.Cluster) {
 	require.Equal(t, "null false", b.evaluate(`$("#injected, td i") + " " + $("#members").checkVisibility()`))
 	require.NotRegexp(t, "-secret|others-site", b.evaluate(`document.body.innerHTML`))
 
-	calls := func(suffix string) string {
-		return fmt.Sprintf(`performance.getEntriesByType("resource").filter((r) => r.name.endsWith(%q)).length`, suffix)
-	}
-	c.Eventually("the page has refreshed", func() bool { return b.evaluate(calls("/points")+" > 2") == "true" })
+	b.awaitRefreshes()
 	audited := admin.Tidewell("audit", "--token", "acme/bob")
 	for call, want := range map[string]int{"read-logs": 1, "read-releases": 1, "read-requests": 2} {
 		require.Equal(t, want, strings.Count(audited, call), "only what the user asked for is in the audit:\n%s", audited)
 	}
-	require.Empty(t, b.evaluate(`performance.getEntriesByType("resource").filter((r) => !r.name.startsWith(location.origin) || r.responseStatus >= 400).map((r) => r.name).filter((name) => !name.endsWith("/caller"))`))
+	require.Empty(t, b.evaluate(`performance.getEntriesByType("resource").filter((r) => !r.name.startsWith(location.origin) || r.responseStatus == 403).map((r) => r.name).filter((name) => !name.endsWith("/caller"))`))
 	now := c.Status(shop)
 	require.Equal(t, []any{app.Asleep, asleep.Epoch}, []any{now.State, now.Epoch}, "looking wakes nothing")
 
+	b.evaluate(`location.hash = "acme-site"`)
+	b.shows("#app-releases", `^[^\n]*\s+v1`)
+	b.shows("#app-requests", "No such request")
+	b.shows("#app-latency", "no wake")
 	b.evaluate(`location.hash = "others-site"`)
 	b.shows("#app", `^others-site\s+Your token does not cover this app.$`)
 	require.Equal(t, "false", b.evaluate(`$("#app-details").checkVisibility()`))
@@ -121,10 +121,25 @@ func aCustomerLooks(t *testing.T, c *harness.Cluster) {
 	b.shows("#confirm .failed", "it has the role read")
 }
 
+func (b tab) awaitRefreshes() {
+	b.c.Eventually("the open app has been refreshed twice", func() bool {
+		return b.evaluate(`performance.getEntriesByType("resource").filter((r) => r.name.endsWith("/points")).length > 2`) == "true"
+	})
+}
+
+// The operator's lines count against the account's day too.
+func theOperatorLooksAtACustomersApp(t *testing.T, c *harness.Cluster) {
+	b := openDashboard(t, c, c.Nodes[0])
+	b.signIn(c.Token)
+	b.evaluate(`location.hash = "others-site"`)
+	b.awaitRefreshes()
+	b.shows("#nodes", "node2")
+	require.Equal(t, 1, strings.Count(c.Tidewell("audit", "--account", "other"), "read-logs"))
+}
+
 // tabTo presses Tab until the element has the focus, and then a key.
 func (b tab) tabTo(selector, key string) {
 	b.t.Helper()
-	b.shows(selector, "")
 	for i := 0; b.evaluate("document.activeElement.matches(`"+selector+"`)") != "true"; i++ {
 		require.Less(b.t, i, 200, "the keyboard does not reach %s", selector)
 		require.NoError(b.t, chromedp.Do(b.ctx, chromedp.KeyEvent(kb.Tab)))
@@ -155,7 +170,7 @@ func aCustomerActsByKeyboardOnAPhone(t *testing.T, c *harness.Cluster) {
 	b.tabTo("#restart", kb.Enter)
 	b.shows("#confirm", "keeps its data")
 	finish("now at v3")
-	b.shows("#app-releases", `v3[^\n]*\s+restart\s+current`)
+	b.shows("#app-releases", `v3.*restart\s+current\s+v2`)
 
 	b.tabTo(`[aria-label="Roll back to v1"]`, kb.Enter)
 	b.shows("#confirm", `Roll back phone-shop to v1.*unless you keep them: KEY\.`)

@@ -26,8 +26,10 @@ const planRestart = async (name) => ({
   effects: ["This boots the app afresh, as a new release. It loses what it holds in memory, and keeps its data."], path: `apps/${name}/releases`, body: { note: "restart" },
 });
 
-/** @type {(name: string, to: number, releases: Release[]) => Promise<Plan>} */
-async function planRollback(name, to, releases) {
+/** @type {(name: string, to: number) => Promise<Plan>} */
+async function planRollback(name, to) {
+  /** @type {Release[]} */
+  const releases = await call(`apps/${name}/releases`, {});
   const [now, then] = [releases.at(-1), releases.find(({ version }) => version === to)].map((release) => release?.env ?? {});
   const { effects, choices } = variables(Object.keys({ ...now, ...then }).filter((key) => now[key] !== then[key]).sort());
   return {
@@ -54,7 +56,7 @@ async function planRewind(name, to) {
   };
 }
 
-/** @type {Record<string, [verb: string, target: (to: number) => string, plan: (name: string, to: number, releases: Release[]) => Promise<Plan>]>} */
+/** @type {Record<string, [verb: string, target: (to: number) => string, plan: (name: string, to: number) => Promise<Plan>]>} */
 const ACTIONS = {
   restart: ["Restart", () => "", planRestart],
   rollback: ["Roll back", (to) => ` to v${to}`, planRollback],
@@ -109,10 +111,9 @@ let isWorking = false;
  * @param {string} action
  * @param {any} app its status
  * @param {number} to a release or a point
- * @param {Release[]} releases
  * @returns {Promise<boolean>} whether anything may have changed
  */
-export async function act(action, app, to, releases) {
+export async function act(action, app, to) {
   if (isWorking) {
     dialog.showModal(); // one at a time, so that no outcome goes unseen
     return false;
@@ -121,7 +122,7 @@ export async function act(action, app, to, releases) {
   const own = (current = {});
   byId("confirm-title").textContent = `${verb} ${app.name}${target(to)}`;
   show([said("Finding out what this would do…")], "Cancel");
-  const plan = await makePlan(app.name, to, releases).catch((/** @type {Error} */ error) => error);
+  const plan = await makePlan(app.name, to).catch((/** @type {Error} */ error) => error);
   if (current !== own || !dialog.open) return false;
   if (plan instanceof Error) {
     show([failed(`Nothing was done: ${plan.message}`)], "Close");

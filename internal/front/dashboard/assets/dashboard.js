@@ -20,7 +20,7 @@ import { waterfall } from "./waterfall.js";
  */
 
 const PAGE = 25;
-const USAGE_MS = 30000;
+const USAGE_MS = 60000;
 
 const chosenName = () => location.hash.slice(1);
 
@@ -28,8 +28,6 @@ const chosenName = () => location.hash.slice(1);
 let caller;
 /** @type {any} the status of the app in the panel, once that has come */
 let opened;
-/** @type {import("./records.js").Release[]} */
-let releases = [];
 
 /** @param {string} call its operationId */
 const may = (call) => Boolean(caller?.calls.includes(call));
@@ -87,7 +85,7 @@ async function showNodes(get) {
 
 /** @param {string} reason */
 function closePanel(reason) {
-  [opened, releases] = [undefined, []];
+  opened = undefined;
   clearPanel(chosenName(), reason);
   for (const view of details) view.restart(); // which drops the answers that are on their way
 }
@@ -155,7 +153,7 @@ async function showRequests(get) {
 
 /** @param {Get} get */
 async function showReleases(get) {
-  releases = await get(`apps/${opened.name}/releases`);
+  const releases = await get(`apps/${opened.name}/releases`);
   update(byId("app-releases"), [releasesTable(releases, mayChange("deploy"))]);
 }
 
@@ -226,7 +224,7 @@ for (const [id, view] of Object.entries({ "account-step": accountUsage, "app-ste
 for (const [id, view] of Object.entries({ "log-again": log, "requests-again": requests, "releases-again": releaseList })) byId(id).addEventListener("click", () => view.refresh());
 byId("cluster").addEventListener("click", async ({ target }) => {
   if (!(target instanceof HTMLElement && target.dataset.action)) return;
-  if (await act(target.dataset.action, opened, Number(target.dataset.to), releases)) for (const view of [list, panel, points, log]) view.refresh();
+  if (await act(target.dataset.action, opened, Number(target.dataset.to))) for (const view of [list, panel, points, log]) view.refresh();
 });
 addEventListener("hashchange", openPanel);
 // The next to sign in must not find what the last was shown.

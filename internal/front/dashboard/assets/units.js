@@ -6,7 +6,7 @@ export function duration(took) {
   if (took < 1000) return `${took.toFixed(took > 0 && took < 10 ? 1 : 0)} ms`;
   if (took < 120e3) return `${(took / 1000).toFixed(2)} s`;
   if (took < 7200e3) return `${(took / 60e3).toFixed(0)} min`;
-  return took < 72 * 3600e3 ? `${(took / 3600e3).toFixed(1)} h` : `${(took / 86400e3).toFixed(1)} days`;
+  return took < 72 * 3600e3 ? `${(took / 3600e3).toFixed(1)} h` : `${Number((took / 86400e3).toFixed(1))} days`;
 }
 
 /** @param {number} size */

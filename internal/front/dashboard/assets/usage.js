@@ -58,7 +58,7 @@ export function usageCharts({ total, unconfirmed }, periods, step) {
     return html("figure", {},
       html("figcaption", {}, title, html("b", {}, write(read(total)))),
       svg("svg", { width: "100%", height: bottom + 1, role: "img", "aria-label": `${title}: at most ${write(most)} in one ${step}` },
-        ...[top, bottom].map((y) => svg("line", { x1: 0, x2: "100%", y1: y, y2: y })), svg("text", { y: top - 3 }, most ? write(most) : ""), ...bars));
+        ...[top, bottom].map((y) => svg("line", { x1: 0, x2: "100%", y1: y, y2: y })), svg("text", { y: top - 3 }, most ? `top ${step}: ${write(most)}` : ""), ...bars));
   });
   const rows = sums.toReversed().map(({ start, values }) => row(start, label(start), ...values.map((value, i) => MEASURES[i][3](value))));
   return [
