@@ -113,6 +113,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
 | Speed under load | [sleeping-through-noise](design/sleeping-through-noise.md) | A wake that served only probes, crawlers or monitors ends after a hundredth of the idle time, and teaches nothing about the next visitor. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
+| Speed under load | [small-wakes-cpu](design/small-wakes-cpu.md) | No part is over a quarter of the nodes' time, and half of it is not the wake's own. A slower monitor thread saved 4% and no wait, and was left out. Stands: yes. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
 | Speed under load | [storm-roofline](design/storm-roofline.md) | What the disk, the cores and serial reads allow in each storm, and how near whole restores and windows came. Stands: yes. |
@@ -173,6 +174,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [breaking-links-and-devices](runs/breaking-links-and-devices.md) | A tester, a model, tried both fixes on second inputs beside `193cba1`; one chain of links broke, and device numbers still change after a restart on a shared machine. |
 | Tests and measurements | [breaking-log-and-folders](runs/breaking-log-and-folders.md) | The log of format 4 lost nothing. Persisted folders lost data in three ways, all fixed, and a timer's query now loses its race with the first request more often. |
 | Tests and measurements | [breaking-points](runs/breaking-points.md) | A tester, a model, found two ways to lose points, and none to lose present data. |
+| Tests and measurements | [breaking-pool-and-head-start](runs/breaking-pool-and-head-start.md) | A model that wrote none of them tried these on real nodes. An upgrade changed data without a word, threads got other cores, and an alarm was late: all are fixed. No confirmed write was lost under faults. |
 | Tests and measurements | [breaking-repair-and-overload](runs/breaking-repair-and-overload.md) | A slowing upstream was taken for an overload, and repair's floor deleted a copy that had been kept. |
 | Tests and measurements | [breaking-wakes](runs/breaking-wakes.md) | A tester, a model, found two weakened checks and a way to crowd a disk, and no wrong page. |
 | Tests and measurements | [breaking-walls](runs/breaking-walls.md) | A tester, a model, tried visitors' addresses, memory kills, overlays, `/etc`, tunnels and images' hidden files; nearly all that broke was an update beneath an overlay. |
@@ -257,6 +259,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
+| [last-moment-job-waits](bugs/open/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waits for the next wake. | open |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
@@ -267,6 +270,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
+| [pooled-damage-waits-for-sweep](bugs/open/pooled-damage-waits-for-sweep.md) | C | Other apps read a damaged package file for up to ten minutes after one app's copy has been mended. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
@@ -402,6 +406,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-publishes-other-servers](bugs/fixed/site-publishes-other-servers.md) | A | A server beside `index.html` was published if its file had an unusual name. | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
+| [spare-keys-answer-tunnel](bugs/fixed/spare-keys-answer-tunnel.md) | A | After `prepare-reboot`, a cache could lack a write that it had confirmed through a tunnel. | fixed |
 | [static-page-loses-jobs](bugs/fixed/static-page-loses-jobs.md) | A | Under a static maintenance page, a durable Redis became volatile and could lose its jobs. | fixed |
 | [stop-abandons-upload](bugs/fixed/stop-abandons-upload.md) | A | An orderly stop cut off the archive's upload of the point that it had just made. | fixed |
 | [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
