@@ -132,6 +132,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
 | The cluster and its front | [certificates-ahead](design/certificates-ahead.md) | The node that heads a shard of the directory renews the issued certificates in it, with no handshake and no wake. |
+| The cluster and its front | [customers-dashboard](design/customers-dashboard.md) | The page lists a token's calls from `GET /v1/caller`, and reads what is audited only when asked. |
 | The cluster and its front | [detection-and-builds](design/detection-and-builds.md) | The client turns a repository into a plan, and the node that has the upload carries it out before any stack is entered. |
 | The cluster and its front | [directory-failures](design/directory-failures.md) | Stacks vouch for their domains, listings and recovery do with what answers, and slow nodes say so. Stands: yes. |
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
