@@ -132,6 +132,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
 | The cluster and its front | [certificates-ahead](design/certificates-ahead.md) | The node that heads a shard of the directory renews the issued certificates in it, with no handshake and no wake. |
+| The cluster and its front | [customers-dashboard](design/customers-dashboard.md) | The page lists a token's calls from `GET /v1/caller`, and reads what is audited only when asked. |
 | The cluster and its front | [detection-and-builds](design/detection-and-builds.md) | The client turns a repository into a plan, and the node that has the upload carries it out before any stack is entered. |
 | The cluster and its front | [directory-failures](design/directory-failures.md) | Stacks vouch for their domains, listings and recovery do with what answers, and slow nodes say so. Stands: yes. |
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
@@ -406,6 +407,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-publishes-other-servers](bugs/fixed/site-publishes-other-servers.md) | A | A server beside `index.html` was published if its file had an unusual name. | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
+| [spare-keys-answer-tunnel](bugs/fixed/spare-keys-answer-tunnel.md) | A | After `prepare-reboot`, a cache could lack a write that it had confirmed through a tunnel. | fixed |
 | [static-page-loses-jobs](bugs/fixed/static-page-loses-jobs.md) | A | Under a static maintenance page, a durable Redis became volatile and could lose its jobs. | fixed |
 | [stop-abandons-upload](bugs/fixed/stop-abandons-upload.md) | A | An orderly stop cut off the archive's upload of the point that it had just made. | fixed |
 | [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
