@@ -279,7 +279,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
-| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay for up to ten minutes on a home that is short of disk, where its writes fail. | open |
+| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail: for ten minutes, or for as long as its volatile cache does not fit there. | open |
 | [sidekiq-behind-proxy](bugs/open/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
@@ -404,6 +404,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [server-exit-kills-workers](bugs/fixed/server-exit-kills-workers.md) | A | A worker's running job was lost when the app's server exited. | fixed |
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
+| [short-home-empties-cache](bugs/fixed/short-home-empties-cache.md) | A | A home that was short of disk stopped an app that was serving well, and dropped its volatile cache. | fixed |
 | [site-publishes-other-servers](bugs/fixed/site-publishes-other-servers.md) | A | A server beside `index.html` was published if its file had an unusual name. | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
