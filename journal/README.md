@@ -204,6 +204,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [promises-at-004b184f](runs/promises-at-004b184f.md) | None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too. |
+| Tests and measurements | [promises-at-1bb02dc5](runs/promises-at-1bb02dc5.md) | None of 142,648 acknowledged writes was lost or doubled, and no answer was stale. An earlier find showed a new loss of a cache, since fixed. Starved nodes missed deadlines, and two outages had other causes. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | `sweep` and `failover` meet their targets in short forms, and `small` misses 500 ms for want of processors. Stands: yes. |
@@ -250,6 +251,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
+| [drain-crowds-zone](bugs/open/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
@@ -267,6 +269,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
+| [move-to-own-home-fails](bugs/open/move-to-own-home-fails.md) | C | `move` to the node that is an app's home already fails while requests keep coming. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
@@ -298,6 +301,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | C | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
+| [zone-stop-meets-move](bugs/open/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | open |
 
 ### Fixed
 
