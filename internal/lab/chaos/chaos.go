@@ -296,7 +296,7 @@ func (d *driver) newDeploy(via *entrance, s *stack, change client.Change) (*hist
 	change.SetEnv = map[string]string{
 		witness.ReleaseVariable: release, witness.HeapVariable: strconv.Itoa(d.opts.HeapMB), witness.DBVariable: strconv.Itoa(d.opts.DBMB),
 	}
-	return &history.Order{Verb: history.Deploy, Target: s.name, Release: release}, func(ctx context.Context) error {
+	return &history.Order{Verb: history.Deploy, Target: s.name, Release: release, Via: via.Name}, func(ctx context.Context) error {
 		_, err := via.api.Deploy(ctx, s.name, change, io.Discard)
 		return err
 	}

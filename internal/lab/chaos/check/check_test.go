@@ -99,11 +99,11 @@ func (s *script) deploy(release string) {
 	s.Orders = append(s.Orders, &history.Order{Span: s.pass(time.Second), Verb: history.Deploy, Target: stack, Release: release})
 }
 
-func (s *script) bootAfterDeployBesideFault(failure string) {
+func (s *script) bootAfterDeployBesideFault(via, failure string) {
 	s.Replicas = map[string][]string{stack: {"n0", "n1", "n3"}}
 	s.fault(history.Kill, 20*time.Second, "n2")
 	s.deploy("b")
-	s.Orders[0].Error = failure
+	s.Orders[0].Via, s.Orders[0].Error = via, failure
 	s.call(witness.Read).Reply.Arrival.Boot++
 }
 
@@ -275,8 +275,9 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 			c := s.call(witness.Read)
 			c.Channel, c.Opened = history.WebSocket, opened
 		}, broken(check.Releases)},
-		"an app that boots again after its deploy's entry was lost": {func(s *script) { s.bootAfterDeployBesideFault("timeout") }, nil},
-		"an app that boots while other stacks' nodes are away":      {func(s *script) { s.bootAfterDeployBesideFault("") }, broken(check.MemoryKept)},
+		"an app that boots again after its deploy's entry was lost": {func(s *script) { s.bootAfterDeployBesideFault("n2", "timeout") }, nil},
+		"an app that boots after a deploy that failed by itself":    {func(s *script) { s.bootAfterDeployBesideFault("n0", "timeout") }, broken(check.MemoryKept)},
+		"an app that boots while other stacks' nodes are away":      {func(s *script) { s.bootAfterDeployBesideFault("n2", "") }, broken(check.MemoryKept)},
 		"a move that another platform cannot take": {func(s *script) {
 			o := s.move()
 			o.Error, o.Unlike = "the images cannot run there", true

@@ -167,6 +167,8 @@ type Order struct {
 	Verb    Verb   `json:"verb"`
 	Target  string `json:"target"`            // a stack, for Drain and PrepareReboot a node, and for Point a host
 	Release string `json:"release,omitempty"` // what the deployed app will call itself
+	// Via is the node that was asked for a stack's deploy.
+	Via string `json:"via,omitempty"`
 	// Left lists the stacks that still had a replica on a node when its drain had returned.
 	Left []string `json:"left,omitempty"`
 	// To is where a move was to take the stack, and Home is where that node then said that it was.
