@@ -1,12 +1,47 @@
 # The wake's scenarios, beside `53947997`
 
-Topic: Tests and measurements. `sweep` and `failover` meet their targets in short forms, and `small` misses 500 ms for want of processors. Stands: yes.
+Topic: Tests and measurements. The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, and `small` misses 500 ms for want of processors. Stands: yes.
 
 The release `53947997` ("old") and the commit that each section names ("new") ran in turn, three times each. A pair shared a fresh seed, and the new `tidelab` drove both. The old code ran first, which tends to flatter the new.
 All ran on virtual machines with 32 AMD EPYC cores, 125 GiB, Linux 6.18 and one disk for three nodes. Shared programs were warm. Every run is listed, and times are in ms. No count here is enough for a p99.
 
     make build && bin/tidelab apps bin/apps node python go java ruby
     common="--seed $seed --binary $tidewell --apps bin/apps --dir $fresh"
+
+## `full-storm`: missed, by 3 wakes of 126
+
+At `35186f9b`, with the seeds 310301 to 310303. Sizes, idling and arrivals are the true ones. A run has a new crowd's first three storms, of the usual 18.
+
+    bin/tidelab bench full-storm --floor 0 --wakes 42 $common
+
+| | Old | New |
+|---|---|---|
+| 42 wakes: p50 | 185, 205, 361 | 159, 136, 184 |
+| p90 | 549, 577, 740 | 374, 327, 431 |
+| Slowest | 981, 1,242, 1,372 | **529**, 470, **653** |
+| Over 500; over 250 | 5, 5, 12; 14, 15, 25 | **1**, 0, **2**; 13, 11, 13 |
+| 333, 326 and 362 next requests: p50 | 43, 45, 47 | 25, 23, 26 |
+| Slowest; over 500 | 1,063, 1,212, 1,395; 24, 10, 33 | 242, 304, 197; 0, 0, 0 |
+| A wake: faults on the disk | 623, 553, 567 | 616, 498, 546 |
+| Faults over 2 ms | 12.6, 10.8, 21.0 | 4.3, 4.0, 2.7 |
+| CPU, with its traffic | 995, 1,184, 1,349 | 953, 1,032, 1,282 |
+| MB read | 236, 244, 260 | 97, 126, 154 |
+| MB resident a stack | 230, 226, 212 | 104, 123, 126 |
+| s of steal in a storm | 0.01, 0.31, 0.03 | 0.04, 0.19, 0.80 |
+| s that the cores waited for their host, in the whole run | 0.5, 27, 20 | 0.5, 58, 3 |
+| The disk: GB/s; µs for 4 KiB | 2.9, 2.9, 2.5; 122, 104, 86 | 3.1, 3.1, 2.5; 123, 109, 90 |
+| µs for a round trip | 95, 62, 88 | 60, 88, 49 |
+
+No request missed, no answer was wrong, and every acknowledged row was there. The old code's first run shared the disk with 480 MB of other traffic a storm.
+The mean wake of the new code spends half of its time in the app's faults. The three slowest of each run were all six requests at once, with 900 to 3,259 faults on the disk. One of the three late ones was not on the hot node, so a stack's own chain can be enough.
+
+| New, slowest wake | `route` | `rebuild`, `pages` | `servers`, `timers` | `app-faults` | `server-faults` | `running` |
+|---|---|---|---|---|---|---|
+| 529: Node, 2 GB, on a quiet node | 3 | 21 | 42 | 327 | 42 | 93 |
+| 470: Python, 1 GB | 5 | 36 | 48 | 290 | 92 | 0 |
+| 653: Python, 512 MB | 2 | 16 | 7 | 440 | 39 | 150 |
+
+[Two pairs of `b413d424`](full-storm-of-b413d424.md) had no late wake of 84, and medians of 155 and 206. These runs do not tell the two commits apart.
 
 ## `small`: missed
 
