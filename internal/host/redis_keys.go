@@ -39,7 +39,7 @@ func (c *redisPart) storeKeys(ctx context.Context, keys *os.File, note string) (
 	return SealedPart{Image: ref, DataOnly: true, DataFormat: service.RedisFormat(keys), Note: note}, err
 }
 
-// storeHeldKeys is for a sleep that has come in the middle of a restart. The instance is frozen.
+// storeHeldKeys is for a sleep that has come in the middle of a restart, or after a stop on a full disk. The instance is frozen.
 func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 	c.in.mu.Lock()
 	keys, note := c.heldKeys, c.sealed.Note
@@ -59,12 +59,20 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 }
 
 // addSpareKeys stops a cache whose image has just been saved, and seals what it leaves beside that, if the spec asks for it.
-// The app stays frozen, so it can have no reply that the keys do not bear out.
+// The cache runs for that, and its image lacks whatever it does then. So nobody may hear from it: the app stays frozen, and tunnels are cut.
 func (c *redisPart) addSpareKeys(ctx context.Context, sealed Sealed) (Sealed, error) {
-	if proc := c.current(); proc == nil || proc.DataFile == "" || c.in.spec.SparesKeys == nil || !c.in.spec.SparesKeys() {
+	proc := c.current()
+	if proc == nil || proc.DataFile == "" || c.in.spec.SparesKeys == nil || !c.in.spec.SparesKeys() {
 		return sealed, nil
 	}
+	letIn, err := proc.shutOut(ctx)
+	defer letIn()
+	if err != nil {
+		return Sealed{}, err
+	}
 	if err := c.stopFrozen(ctx, "its keys were saved for a reboot"); err != nil {
+		return Sealed{}, err
+	} else if err := c.storeHeldKeys(ctx); err != nil {
 		return Sealed{}, err
 	}
 	part, left := sealed.Parts[app.Cache], c.state().sealed

@@ -31,9 +31,11 @@ func checkMemoryKept(r *run, v *Verdict) {
 }
 
 // cutDeploys returns those that may have stopped the old version, which then boots again.
+// A fault cuts a deploy off even if it takes only the node that was called, which may hold no replica.
 func (r *run) cutDeploys(stack string) (spans []history.Span) {
 	for _, o := range r.Orders {
-		if o.Cut && o.Target == stack {
+		tookEntry := func(f *history.Fault) bool { return f.Overlaps(o.Span) && slices.Contains(f.Nodes, o.Via) }
+		if o.Target == stack && (o.Cut || o.Error != "" && slices.ContainsFunc(r.Faults, tookEntry)) {
 			spans = append(spans, history.Span{Start: o.Start, End: o.End.Add(arrivalTime)})
 		}
 	}

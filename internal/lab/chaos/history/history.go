@@ -167,11 +167,15 @@ type Order struct {
 	Verb    Verb   `json:"verb"`
 	Target  string `json:"target"`            // a stack, for Drain and PrepareReboot a node, and for Point a host
 	Release string `json:"release,omitempty"` // what the deployed app will call itself
+	// Via is the node that was asked for a stack's deploy.
+	Via string `json:"via,omitempty"`
 	// Left lists the stacks that still had a replica on a node when its drain had returned.
 	Left []string `json:"left,omitempty"`
 	// To is where a move was to take the stack, and Home is where that node then said that it was.
 	To   string `json:"to,omitempty"`
 	Home string `json:"home,omitempty"`
+	// Unlike says that a move failed between two platforms.
+	Unlike bool `json:"unlike,omitempty"`
 	// Answered lists the releases that answered at a host once it had been pointed.
 	Answered []string `json:"answered,omitempty"`
 	Saved    *Saved   `json:"saved,omitempty"`
