@@ -180,10 +180,13 @@ func (v *view) Count() int {
 }
 
 // Sharers returns the number of nodes on this one's machine, itself included.
-func (v *view) Sharers() int {
+func (v *view) Sharers() int { return v.SharersOf(v.selfID) }
+
+// SharersOf is Sharers for any node.
+func (v *view) SharersOf(id peer.ID) int {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return max(1, v.perMachine[v.known(v.selfID).Machine])
+	return max(1, v.perMachine[v.known(id).Machine])
 }
 
 // Random returns any node that is not retired, each as likely as the next.

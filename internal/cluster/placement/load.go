@@ -19,15 +19,19 @@ const (
 	mostSlackBytes = 1 << 30
 	// A shared disk counts for at most so many times its free space, since other data may fill it.
 	mostSizeByFree = 2
+	// Images move only where so many of their size could.
+	imageFactor = 2
 	// blur keeps the nodes that go by one report from all choosing the same lightest node.
 	blur = 0.3
 )
 
 // Weight is what one replica adds to its node's load.
 type Weight struct {
-	Bytes int64
+	Bytes int64 `cbor:"1,keyasint"`
 	// Wakes is one if the stack runs here, or its next wake would.
-	Wakes int
+	Wakes int `cbor:"2,keyasint"`
+	// HasImages says that the bytes include images, which a move would have to copy.
+	HasImages bool `cbor:"3,keyasint"`
 }
 
 // The measures of load.
@@ -126,6 +130,9 @@ func Relief(from, to member.Neighbour, w Weight) (relief float64) {
 		fall := moved * (2*(a.level()-b.level()) - moved/a.capacity - moved/b.capacity)
 		both := a.held + a.slack + b.held + b.slack
 		relief += fall * (a.capacity + b.capacity) / (both * both)
+		if m == bytes && w.HasImages {
+			moved *= imageFactor
+		}
 		isNeeded = isNeeded || moved > 0 && exceeds(a, b) && (a.held-moved)/a.capacity >= (b.held+moved)/b.capacity
 	}
 	if !isNeeded {

@@ -50,7 +50,7 @@ func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 		moves    bool
 	}{
 		"a tenth more":                {loaded(1, 440, 0, 0), loaded(2, 400, 0, 0), Weight{}, false},
-		"a few replicas":              {loaded(1, 6, 6<<20, 6), loaded(2, 0, 0, 0), Weight{1 << 20, 1}, false},
+		"a few replicas":              {loaded(1, 6, 6<<20, 6), loaded(2, 0, 0, 0), Weight{Bytes: 1 << 20, Wakes: 1}, false},
 		"many replicas":               {loaded(1, 200, 0, 0), loaded(2, 100, 0, 0), Weight{}, true},
 		"many bytes":                  {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 1 << 30}, true},
 		"but not in this replica":     {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{}, false},

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewell/internal/cluster/member"
@@ -33,14 +34,35 @@ var ErrNoRoom = errors.New("too few nodes are up and not draining")
 var ErrNoSuchNode = errors.New("no such node")
 
 // Placer places stacks.
-type Placer struct{ members *member.List }
+type Placer struct {
+	members    *member.List
+	refreshing sync.Map // by peer.ID
+}
 
 // New returns a Placer, and serves other nodes' picks from this node's neighbourhood.
 func New(members *member.List) *Placer {
+	p := &Placer{members: members}
 	peer.Handle(members.Peers, pickCall, func(_ context.Context, _ peer.ID, home peer.ID) ([]peer.ID, error) {
-		return pickAmong(members.Neighbours(), home)
+		return p.pickHere(members.Neighbours(), home)
 	})
-	return &Placer{members}
+	return p
+}
+
+// pickHere then asks the picked for their loads. A burst of deploys would otherwise all go to those that were lightest at the last probe.
+func (p *Placer) pickHere(neighbours []member.Neighbour, home peer.ID) ([]peer.ID, error) {
+	picked, err := pickAmong(neighbours, home)
+	for _, n := range neighbours[1:] {
+		if n.Health != member.Up || !slices.Contains(picked, n.ID) {
+			continue
+		}
+		if _, isAsked := p.refreshing.LoadOrStore(n.ID, true); !isAsked {
+			go func() {
+				defer p.refreshing.Delete(n.ID)
+				p.members.Refresh(context.Background(), n.ID)
+			}()
+		}
+	}
+	return picked, err
 }
 
 // Pick returns the replicas for a new stack, its preferred home first.
@@ -58,7 +80,7 @@ func (p *Placer) Pick(ctx context.Context) ([]peer.ID, error) {
 			return picked, err
 		}
 	}
-	return pickAmong(local, 0)
+	return p.pickHere(local, 0)
 }
 
 // PickAt is Pick with a home that the user chose, by name.

@@ -41,6 +41,8 @@ type Options struct {
 	Hooks
 	// WeightOf returns what a stack's replica adds to this node's load.
 	WeightOf func(id app.ID) placement.Weight
+	// SpareBytes returns how much more this disk takes of new replicas.
+	SpareBytes func() int64
 	// Reserve, if set, is spent on a drain or a recovery.
 	Reserve *statefile.Reserve
 	// After is how long a node may be down; zero means DefaultAfter.
@@ -70,6 +72,8 @@ type Hooks struct {
 	// Movable reports whether this node's replica can move without anyone noticing.
 	// Only the evening out of load asks.
 	Movable func(id app.ID) bool
+	// Copying reports whether this node is sending the stack's images to a standby, or is about to.
+	Copying func(id app.ID) bool
 	// Use says what this node has of the stack besides its replica.
 	Use func(id app.ID) Use
 	// DataBytes, if set, returns what the stack's volumes hold. Without it no replica leaves a short disk.
@@ -97,6 +101,7 @@ const (
 	standInTicks    = 10  // that each voter leaves to those before it
 	surplusTicks    = 600 // that a move may take before others finish it, unless its mover has forgotten it
 	unevenTicks     = 30  // that load must be uneven before replicas move
+	declinedTicks   = 3   // that a node is offered no replica after it has declined one
 	shortTicks      = 30  // that a disk must be short before its replicas move
 	seekTicks       = 15  // between a stranded replica's looks at the directory
 	maxBackoffTicks = 30
@@ -133,6 +138,7 @@ type Repairer struct {
 	lastNews, firstNews time.Time
 	lastScan            time.Time
 	unevenSince         time.Time
+	declinedAt          map[peer.ID]time.Time
 	queue               []group.ID // the stacks that the last scan found work for, the most urgent first
 	shardQueue          []group.ID
 	unsettled           bool // the last scan left something to come back to
@@ -170,7 +176,7 @@ func Start(opts Options) *Repairer {
 		Options: opts, self: opts.Members.Peers.Self(),
 		wake: make(chan struct{}, 1), done: make(chan outcome),
 		notes: map[group.ID]*note{}, unlisted: map[peer.ID]time.Time{}, running: map[bool]int{},
-		tooFullForShards: map[peer.ID]time.Time{},
+		tooFullForShards: map[peer.ID]time.Time{}, declinedAt: map[peer.ID]time.Time{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.risks.Store(new(Risks))
@@ -190,6 +196,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, outgrownCall, r.serveOutgrown)
 	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)
 	peer.Handle(opts.Members.Peers, notMovingCall, r.serveNotMoving)
+	r.serveOffers()
 	r.startForks()
 	opts.Members.OnChange(r.Nudge)
 	r.loops.Go(r.loop)
@@ -262,10 +269,11 @@ func (r *Repairer) launch(id group.ID, j job) {
 	}
 	r.loops.Go(func() {
 		began := time.Now()
-		err := r.run(r.ctx, id, j)
-		if j.relief > 0 && err == nil {
-			r.awaitNewLoads(id, j.Fresh)
+		run := r.run
+		if j.relief > 0 {
+			run = r.evenOut
 		}
+		err := run(r.ctx, id, j)
 		select {
 		case r.done <- outcome{id, j, err, time.Since(began)}:
 		case <-r.ctx.Done():
@@ -295,6 +303,13 @@ func (r *Repairer) finish(o outcome) {
 		r.successors.Delete(o.group)
 		n.failures, n.amissSince = 0, time.Time{}
 		n.listed = max(n.listed, o.job.members.Index)
+		return
+	}
+	if isDeclined := errors.Is(o.err, errDeclined); isDeclined || errors.Is(o.err, errCopying) {
+		if r.successors.Delete(o.group); isDeclined {
+			r.declinedAt[o.job.Fresh] = time.Now()
+		}
+		n.notBefore = time.Now().Add(r.ticks(standInTicks))
 		return
 	}
 	n.failures, n.lastFailure = n.failures+1, o.err

@@ -50,6 +50,8 @@ type Options struct {
 	GetFiles func(app.ID, host.Sealed, peer.ID)
 	// Replicas, if set, lists the nodes to ask for a block that a copy finds damaged here.
 	Replicas func(app.ID) []peer.ID
+	// OnChanged, if set, follows a copy or a compaction that may have changed the room that the images take here.
+	OnChanged func(app.ID)
 }
 
 // Copier sends and receives copies of images.
@@ -199,6 +201,7 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 	if !c.Takes(name.ID) || !slices.Contains(app.Parts, name.Part) {
 		return fmt.Errorf("no use for an image of %s here", name.ID)
 	}
+	defer c.changed(name.ID)
 	if err := c.takeImage(ctx, conn, asked); err != nil {
 		return err
 	}
@@ -206,6 +209,12 @@ func (c *Copier) receive(ctx context.Context, conn net.Conn) error {
 		failpoint.HitFor(name.ID.Name(), "draft.received")
 	}
 	return c.tidyAfter(ctx, name)
+}
+
+func (c *Copier) changed(id app.ID) {
+	if c.OnChanged != nil {
+		c.OnChanged(id)
+	}
 }
 
 // tidyAfter removes what a copy has outdated. It can arrive late, so it must not push out what the log names now.
@@ -248,6 +257,7 @@ func (c *Copier) awaitTurn(ctx context.Context, name imageName) (done func(), er
 
 // Compact gives back the space of the pages that this node's images no longer use.
 func (c *Copier) Compact(ctx context.Context, id app.ID, sealed host.Sealed) error {
+	defer c.changed(id)
 	return eachImage(id, sealed, "compact", func(name imageName) error {
 		return image.Compact(ctx, c.ImageDir(id, name.Part), name.Ref, c.imageOptions(id))
 	})
