@@ -25,11 +25,7 @@ const (
 )
 
 // rules are what the node does around this package's choices. Each can be left out, to see its gain.
-type rules struct {
-	weighsArrivals, awaitsCopies, asksTaker, refreshesPicked, sparesImages bool
-	calm                                                                   int
-	off                                                                    bool
-}
+type rules struct{ weighsArrivals, awaitsCopies, asksTaker, refreshesPicked, sparesImages bool }
 
 type burstStack struct {
 	id                    app.ID
@@ -53,7 +49,6 @@ type burstNode struct {
 	stacks                  []*burstStack
 	promises                Promises
 	declinedAt              map[peer.ID]int
-	grewAt                  int
 	unevenFor               int
 	moving                  *burstStack
 	to                      *burstNode
@@ -171,7 +166,6 @@ func (b *burst) tend(s *burstStack) {
 		s.isAwake, s.on[s.home].imageBytes = false, s.imageBytes
 		s.home.FreeBytes -= s.imageBytes
 		s.home.weigh(s)
-		s.home.grewAt = b.now
 	}
 	if b.now == s.sleepAt || s.standby != nil && s.on[s.standby] == nil {
 		others := slices.DeleteFunc(slices.Clone(b.nodes), func(n *burstNode) bool { return s.on[n] == nil || n == s.home })
@@ -181,7 +175,6 @@ func (b *burst) tend(s *burstStack) {
 		}
 	}
 	if s.standby != nil && b.now >= s.copyAt && b.receive(s.standby, s) {
-		s.standby.grewAt = b.now
 		s.standby = nil
 		b.copiedBytes -= s.imageBytes // that one copy is no cost of evening out
 	}
@@ -220,7 +213,7 @@ func (b *burst) plan(n *burstNode) {
 		}
 		offer := Offer{s.id, s.on[n].weight, n.Load}
 		offer.Weight.HasImages = b.sparesImages && offer.Weight.Bytes > s.dataBytes
-		if b.off && s.dataBytes > 0 || s.dataBytes > 0 && b.now < to.grewAt+b.calm || b.asksTaker && !to.promises.Accept(n.Neighbour, to.Neighbour, to.FreeBytes-burstMarginBytes, offer, time.Unix(int64(b.now), 0)) {
+		if b.asksTaker && !to.promises.Accept(n.Neighbour, to.Neighbour, to.FreeBytes-burstMarginBytes, offer, time.Unix(int64(b.now), 0)) {
 			n.hear(to)
 			n.declinedAt[to.ID] = b.now
 			continue
@@ -340,16 +333,11 @@ func BenchmarkBurst(bench *testing.B) {
 		{"asksTaker", rules{asksTaker: true}},
 		{"refreshesPicked", rules{refreshesPicked: true}},
 		{"sparesImages", rules{sparesImages: true}},
-		{"allButSparing", rules{true, true, true, true, false, 0, false}},
-		{"calm30", rules{true, true, true, true, false, 30, false}},
-		{"calm60", rules{true, true, true, true, false, 60, false}},
-		{"calm30s", rules{true, true, true, true, true, 30, false}},
-		{"calm60s", rules{true, true, true, true, true, 60, false}},
-		{"off", rules{true, true, true, true, true, 60, true}},
-		{"all", rules{true, true, true, true, true, 0, false}},
+		{"allButSparing", rules{true, true, true, true, false}},
+		{"all", rules{true, true, true, true, true}},
 	} {
 		bench.Run(tc.name, func(bench *testing.B) {
-			const seeds = 8
+			const seeds = 5
 			sums, least := map[string]float64{}, int64(burstDiskBytes)
 			for seed := range uint64(seeds) {
 				registered, slept := newBurst(seed, tc.rules).registerAndSleep()
@@ -371,7 +359,7 @@ func BenchmarkBurst(bench *testing.B) {
 
 func TestABurstOfDeploysAndSleepsSettlesWithFewMoves(t *testing.T) {
 	t.Parallel()
-	registered, slept := newBurst(1, rules{true, true, true, true, true, 0, false}).registerAndSleep()
+	registered, slept := newBurst(1, rules{true, true, true, true, true}).registerAndSleep()
 	t.Logf("%+v, then %+v", registered, slept)
 	require.Less(t, registered.emptyMoves, 500)
 }
