@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -90,6 +92,43 @@ func TestOnlyReplicasWithoutImagesCrossToAnotherPlatform(t *testing.T) {
 			crossed[name] = len(slices.DeleteFunc(slices.Clone(now.Replicas), func(id peer.ID) bool { return id != nodes[3].id() && id != nodes[4].id() }))
 		}
 		require.Equal(c, want, crossed)
+	})
+}
+
+func TestNoReplicaIsEvenedOutWhileItsStackGetsAStandby(t *testing.T) {
+	nodes := newNodes(t, 4)
+	free, err := statefile.FreeBytes(filepath.Dir(nodes[0].cfg.Dir))
+	require.NoError(t, err)
+	var copied atomic.Bool
+	var asked atomic.Int64
+	for i, n := range nodes {
+		n.cfg.Zone = "abca"[i : i+1]
+		n.cfg.Weigh = func(app.ID) placement.Weight { return placement.Weight{Bytes: free / 20} }
+	}
+	nodes[1].cfg.Hooks.Copying = func(app.ID) bool { asked.Add(1); return !copied.Load() }
+	start(nodes[:3]...)
+	for i := range 3 {
+		nodes[0].write(nodes[0].deploy(fmt.Sprint("sleeper-", i)).ID, "grows")
+	}
+	start(nodes[3])
+	replicas := func() int { return nodes[3].Members.Acquaintances()[0].Replicas }
+	eventually(t, func(c *assert.CollectT) { require.Greater(c, asked.Load(), int64(6)) })
+	require.Zero(t, replicas())
+	copied.Store(true)
+	eventually(t, func(c *assert.CollectT) { require.Equal(c, 1, replicas()) })
+}
+
+func TestAPickRenewsTheLoadsOfThePicked(t *testing.T) {
+	nodes := newNodes(t, 3)
+	for _, n := range nodes {
+		n.cfg.ProbeGap = time.Hour
+	}
+	start(nodes...)
+	nodes[0].deploy("first")
+	eventually(t, func(c *assert.CollectT) {
+		_, err := nodes[0].Placement.Pick(t.Context())
+		require.NoError(c, err)
+		require.Equal(c, 1, nodes[0].Members.LoadOf(nodes[1].id()).Replicas)
 	})
 }
 

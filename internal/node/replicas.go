@@ -104,9 +104,9 @@ func (n *node) movable(id app.ID) bool {
 	return err == nil && !state.Open && !n.stacks.Active(id)
 }
 
-// isCopying is repair.Hooks.Copying.
+// isCopying is repair.Hooks.Copying. A session outlasts its seal until the copy has begun.
 func (n *node) isCopying(id app.ID) bool {
-	return wait.Closed(n.wired) && n.stacks.Keeper.IsCopying(id)
+	return wait.Closed(n.wired) && (n.stacks.Active(id) || n.stacks.Keeper.IsCopying(id))
 }
 
 // useOf is repair.Hooks.Use.
@@ -137,7 +137,7 @@ func (n *node) weigh(id app.ID) (w placement.Weight) {
 	state, _ := n.stacks.Peek(id) // a damaged replica is weighed again when it is rebuilt
 	w.Bytes = state.HeldBytes() + state.History.Bytes
 	hasImages := n.stacks.Keeper.HasImages(id, state.State)
-	if state.SleepsInImages() || state.Open { // also a copy that is not whole yet
+	if w.HasImages = hasImages; state.SleepsInImages() || state.Open { // also a copy that is not whole yet
 		for _, part := range app.Parts {
 			w.Bytes += cluster.DiskBytes(n.host.ImageDir(id, part))
 		}

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -44,20 +43,20 @@ type burstReplica struct {
 
 type burstNode struct {
 	*modelNode
-	peers                   []*burstNode
-	reports                 map[peer.ID]member.Neighbour
-	stacks                  []*burstStack
-	promises                Promises
-	declinedAt              map[peer.ID]int
-	unevenFor               int
-	moving                  *burstStack
-	to                      *burstNode
-	movedBytes, imagesBytes int64
+	peers      []*burstNode
+	reports    map[peer.ID]member.Neighbour
+	stacks     []*burstStack
+	promises   Promises
+	declinedAt map[peer.ID]int
+	unevenFor  int
+	moving     *burstStack
+	to         *burstNode
+	movedBytes int64
 }
 
 type burstResult struct {
-	emptyMoves, moves, imageMoves, cutCopies, restSeconds int
-	copiedBytes, leastFreeBytes, leastFreeAtRestBytes     int64
+	emptyMoves, moves, imageMoves, cutCopies, overfills, restSeconds int
+	copiedBytes, leastFreeBytes, leastFreeAtRestBytes                int64
 }
 
 type burst struct {
@@ -181,6 +180,7 @@ func (b *burst) tend(s *burstStack) {
 }
 
 func (b *burst) plan(n *burstNode) {
+	n.Cramped = n.FreeBytes <= burstMarginBytes
 	type move struct {
 		stack  *burstStack
 		to     peer.ID
@@ -244,11 +244,14 @@ func (b *burst) move(n *burstNode) {
 	if s.dataBytes > 0 {
 		b.moves++
 	}
+	if hasImages && to.FreeBytes < burstMarginBytes/2 {
+		b.overfills++
+	}
 	if b.copiedBytes += s.dataBytes; s.home == n {
 		s.home = to
 	}
 	n.drop(s)
-	for holder := range maps.Keys(s.on) { // as after any change of members
+	for holder := range s.on { // as after any change of members
 		if b.weighsArrivals || s.on[holder].imageBytes == s.imageBytes {
 			holder.weigh(s)
 		}
@@ -337,12 +340,12 @@ func BenchmarkBurst(bench *testing.B) {
 		{"all", rules{true, true, true, true, true}},
 	} {
 		bench.Run(tc.name, func(bench *testing.B) {
-			const seeds = 5
+			const seeds = 8
 			sums, least := map[string]float64{}, int64(burstDiskBytes)
 			for seed := range uint64(seeds) {
 				registered, slept := newBurst(seed, tc.rules).registerAndSleep()
 				for unit, value := range map[string]int{
-					"registering-moves": registered.emptyMoves, "moves": slept.moves, "with-images": slept.imageMoves, "cut": slept.cutCopies, "empty": slept.emptyMoves,
+					"registering-moves": registered.emptyMoves, "moves": slept.moves, "with-images": slept.imageMoves, "cut": slept.cutCopies, "overfills": slept.overfills, "empty": slept.emptyMoves,
 					"s": slept.restSeconds, "GiB": int(slept.copiedBytes >> 30), "MiB-free-at-rest": int(slept.leastFreeAtRestBytes >> 20),
 				} {
 					sums[unit] += float64(value)
@@ -361,5 +364,7 @@ func TestABurstOfDeploysAndSleepsSettlesWithFewMoves(t *testing.T) {
 	t.Parallel()
 	registered, slept := newBurst(1, rules{true, true, true, true, true}).registerAndSleep()
 	t.Logf("%+v, then %+v", registered, slept)
-	require.Less(t, registered.emptyMoves, 500)
+	require.Less(t, registered.emptyMoves, 300, "of 17,280")
+	require.Less(t, slept.imageMoves, 60, "of 480")
+	require.Zero(t, slept.cutCopies)
 }

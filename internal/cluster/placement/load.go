@@ -19,7 +19,7 @@ const (
 	mostSlackBytes = 1 << 30
 	// A shared disk counts for at most so many times its free space, since other data may fill it.
 	mostSizeByFree = 2
-	// Images move only where so many of their size could.
+	// Images leave a disk that still has room only if so many of their size could.
 	imageFactor = 2
 	// blur keeps the nodes that go by one report from all choosing the same lightest node.
 	blur = 0.3
@@ -130,7 +130,7 @@ func Relief(from, to member.Neighbour, w Weight) (relief float64) {
 		fall := moved * (2*(a.level()-b.level()) - moved/a.capacity - moved/b.capacity)
 		both := a.held + a.slack + b.held + b.slack
 		relief += fall * (a.capacity + b.capacity) / (both * both)
-		if m == bytes && w.HasImages {
+		if m == bytes && w.HasImages && !from.Cramped {
 			moved *= imageFactor
 		}
 		isNeeded = isNeeded || moved > 0 && exceeds(a, b) && (a.held-moved)/a.capacity >= (b.held+moved)/b.capacity

@@ -43,6 +43,8 @@ func TestNewStacksAvoidBytesAndWakes(t *testing.T) {
 
 func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 	older, starting := loaded(2, 0, 0, 0), loaded(2, 0, 0, 0)
+	cramped := loaded(1, 100, 40<<30, 0)
+	cramped.Cramped = true
 	older.Level, starting.Cores = 4, 0
 	for name, tc := range map[string]struct {
 		from, to member.Neighbour
@@ -56,6 +58,9 @@ func TestOnlyRealImbalanceMovesReplicas(t *testing.T) {
 		"but not in this replica":     {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{}, false},
 		"all of them in one replica":  {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 35 << 30}, false},
 		"or over half the difference": {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 20 << 30}, false},
+		"images, for a narrow gain":   {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 10 << 30, HasImages: true}, false},
+		"images, for a wide one":      {loaded(1, 100, 40<<30, 0), loaded(2, 100, 10<<30, 0), Weight{Bytes: 7 << 30, HasImages: true}, true},
+		"images, off a cramped disk":  {cramped, loaded(2, 100, 10<<30, 0), Weight{Bytes: 10 << 30, HasImages: true}, true},
 		"many wakes":                  {loaded(1, 100, 0, 80), loaded(2, 100, 0, 20), Weight{Wakes: 1}, true},
 		"to an earlier release":       {loaded(1, 200, 0, 0), older, Weight{}, false},
 		"to a node yet to weigh":      {loaded(1, 200, 0, 0), starting, Weight{}, false},

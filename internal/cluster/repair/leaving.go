@@ -78,7 +78,7 @@ func (s *survey) planEvening(id group.ID, n *note, v voters) job {
 	mayCross := sync.OnceValue(func() bool { return len(others) == 2 && s.mayCrossPlatforms(stack, others) })
 	to, relief := placement.Shed(s.own, s.lighter, s.WeightOf(stack), func(c member.Node) bool {
 		return !slices.Contains(placement.IDs(others), c.ID) && placement.Overlap(others, c) <= placement.Overlap(others, s.node) && time.Now().After(n.passedOver[c.ID]) &&
-			(c.RunsImagesOf(s.node) || mayCross())
+			(c.ID != n.declinedBy || time.Since(n.declinedAt) > s.ticks(passOverTicks)) && (c.RunsImagesOf(s.node) || mayCross())
 	})
 	if relief == 0 {
 		return job{}

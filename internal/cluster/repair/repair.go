@@ -154,9 +154,11 @@ type note struct {
 	sought      time.Time // when it last looked for its members
 	pleaded     time.Time // when it last asked to be replaced
 	notBefore   time.Time
-	listed      uint64                // index of the membership that the directory is known to have
-	askedMovers time.Time             // when it last asked whose move has left a surplus voter
-	moverless   uint64                // index of the membership for which the answer was nobody's
+	listed      uint64    // index of the membership that the directory is known to have
+	askedMovers time.Time // when it last asked whose move has left a surplus voter
+	moverless   uint64    // index of the membership for which the answer was nobody's
+	declinedBy  peer.ID   // the last node that would not have the replica to even out load, and when
+	declinedAt  time.Time
 	passedOver  map[peer.ID]time.Time // nodes that could not take a replica, and until when
 }
 
@@ -307,7 +309,7 @@ func (r *Repairer) finish(o outcome) {
 	}
 	if isDeclined := errors.Is(o.err, errDeclined); isDeclined || errors.Is(o.err, errCopying) {
 		if r.successors.Delete(o.group); isDeclined {
-			r.declinedAt[o.job.Fresh] = time.Now()
+			n.declinedBy, n.declinedAt, r.declinedAt[o.job.Fresh] = o.job.Fresh, time.Now(), time.Now()
 		}
 		n.notBefore = time.Now().Add(r.ticks(standInTicks))
 		return

@@ -40,16 +40,20 @@ func TestTheAppsImageIsCopiedLast(t *testing.T) {
 }
 
 // newCopiers returns those of nodes 1 to 3, which all hold the stack.
-func newCopiers(t *testing.T) (copiers []*Copier) {
+func newCopiers(t *testing.T, changes ...func(*Options)) (copiers []*Copier) {
 	for _, peers := range peertest.New(t, 3) {
 		dir := t.TempDir()
-		copiers = append(copiers, New(Options{
+		opts := Options{
 			Peers: peers, Logger: slog.New(slog.DiscardHandler),
 			ImageDir: func(_ app.ID, part app.Part) string { return filepath.Join(dir, string(part)) },
 			Takes:    func(app.ID) bool { return true },
 			Needs:    func(app.ID) (ledger.Needs, error) { return ledger.Needs{}, nil },
 			Replicas: func(app.ID) []peer.ID { return []peer.ID{1, 2, 3} },
-		}))
+		}
+		for _, change := range changes {
+			change(&opts)
+		}
+		copiers = append(copiers, New(opts))
 	}
 	for _, to := range copiers[1:] {
 		go to.Serve(t.Context())
@@ -79,6 +83,16 @@ func TestACopyMendsWhatItCanAndSkipsTheImageThatItCannot(t *testing.T) {
 	}
 	require.ErrorIs(t, from.Push(t.Context(), "shop", sealed, 3), image.ErrUnusable)
 	require.NoError(t, image.ReadStream(t.Context(), copiers[2].ImageDir("", app.Cache), sealed.Parts[app.Cache].Image, io.Discard, image.Options{}))
+}
+
+func TestTheTakerOfACopyIsToldThatItsImagesHaveChanged(t *testing.T) {
+	changed := make(chan app.ID, 1)
+	from := newCopiers(t, func(o *Options) { o.OnChanged = func(id app.ID) { changed <- id } })[0]
+	ref, err := image.WriteStream(t.Context(), from.ImageDir("", app.Cache), io.LimitReader(rand.Reader, 1<<16), image.Options{})
+	require.NoError(t, err)
+	require.NoError(t, from.Push(t.Context(), "shop", host.Sealed{Parts: map[app.Part]host.SealedPart{app.Cache: {Image: ref}}}, 2))
+	require.Eventually(t, func() bool { return len(changed) > 0 }, time.Minute, time.Millisecond)
+	require.Equal(t, app.ID("shop"), <-changed)
 }
 
 // A move and a shutdown can both send one image to the same node.
