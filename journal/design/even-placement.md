@@ -51,6 +51,7 @@ The bound of 1.3 is thus a property of a random graph, and not a proof. A fleet-
 - **Wakes are counted as the stacks that would wake on a node.** A storm wakes each once, and this count moves with the replica, so it can rest. A measured rate would be lost in a move and at a restart, and each
   newcomer would look idle. It does not tell a daily app from one that sleeps for a year. A home that is really busy gives way to its standby, which moves the count too.
 - **One move at a time, with no pause**, behind all repair and behind wakes. The old 3 s between moves would take 12 minutes for a doubling of empty apps, on any hardware. After each move the node asks its target's load anew.
+- The taker [has the last word](evening-in-flight.md), and images move only for a wide difference.
 - Load must be uneven for 30 s first, and a difference of under 12 replicas or 1 GiB moves nothing. So a small cluster can be further apart than 1.3.
 - A node that has not weighed its replicas yet, or is of an earlier release, neither gives nor gets any.
 

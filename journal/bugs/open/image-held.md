@@ -17,3 +17,6 @@ It did report the files of an app that we left awake. Neither looks at processes
 
 `tidelab chaos` now looks at the nodes' open files before each fault. In [89 looks over an hour](../../runs/mid-round-check.md), with about 1,600 wakes on the rewritten pager, no idle image was open at two looks in a row.
 Its apps are small, and so mostly loaded whole, and it too sees no stubs or mappings. So this stays open until a long benchmark has run without it.
+
+**A look-alike.** On 48 machines, six of 240 sleepers still had an image or a log open after four minutes. The four that we followed were being [moved to even out load](../../design/evening-in-flight.md).
+That would explain the two early cases only if their clusters had a fourth node to move to. We did not check that, so this stays open.
