@@ -120,16 +120,22 @@ func TestNoReplicaIsEvenedOutWhileItsStackGetsAStandby(t *testing.T) {
 
 func TestAPickRenewsTheLoadsOfThePicked(t *testing.T) {
 	nodes := newNodes(t, 3)
+	var bytes atomic.Int64
 	for _, n := range nodes {
 		n.cfg.ProbeGap = time.Hour
+		n.cfg.Weigh = func(app.ID) placement.Weight { return placement.Weight{Bytes: bytes.Load()} }
 	}
 	start(nodes...)
-	nodes[0].deploy("first")
-	eventually(t, func(c *assert.CollectT) {
-		_, err := nodes[0].Placement.Pick(t.Context())
-		require.NoError(c, err)
-		require.Equal(c, 1, nodes[0].Members.LoadOf(nodes[1].id()).Replicas)
-	})
+	a := nodes[0].deploy("first")
+	for range 20 { // more than the probes that a deploy sets off
+		want := bytes.Add(1)
+		nodes[1].Reweigh(a.ID)
+		eventually(t, func(c *assert.CollectT) {
+			_, err := nodes[0].Placement.Pick(t.Context())
+			require.NoError(c, err)
+			require.Equal(c, want, nodes[0].Members.LoadOf(nodes[1].id()).Bytes)
+		})
+	}
 }
 
 // keepChanging makes news of a node more often than load must be uneven for, as there is in any large fleet.
