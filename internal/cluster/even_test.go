@@ -122,20 +122,19 @@ func TestAPickRenewsTheLoadsOfThePicked(t *testing.T) {
 	nodes := newNodes(t, 3)
 	var bytes atomic.Int64
 	for _, n := range nodes {
-		n.cfg.ProbeGap = time.Hour
+		n.cfg.ProbeGap = 3 * time.Second
 		n.cfg.Weigh = func(app.ID) placement.Weight { return placement.Weight{Bytes: bytes.Load()} }
 	}
 	start(nodes...)
 	a := nodes[0].deploy("first")
-	for range 20 { // more than the probes that a deploy sets off
-		want := bytes.Add(1)
-		nodes[1].Reweigh(a.ID)
-		eventually(t, func(c *assert.CollectT) {
-			_, err := nodes[0].Placement.Pick(t.Context())
-			require.NoError(c, err)
-			require.Equal(c, want, nodes[0].Members.LoadOf(nodes[1].id()).Bytes)
-		})
-	}
+	require.Eventually(t, func() bool {
+		if nodes[0].Members.LoadOf(nodes[1].id()).Bytes == bytes.Load() {
+			bytes.Add(1)
+			nodes[1].Reweigh(a.ID)
+		}
+		_, err := nodes[0].Placement.Pick(t.Context())
+		return err == nil && bytes.Load() > 100 // more reports than a minute's probes bring
+	}, time.Minute, time.Millisecond)
 }
 
 // keepChanging makes news of a node more often than load must be uneven for, as there is in any large fleet.
