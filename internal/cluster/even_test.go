@@ -130,8 +130,8 @@ func TestAPickRenewsTheLoadsOfThePicked(t *testing.T) {
 	require.Eventually(t, func() bool {
 		if nodes[0].Members.LoadOf(nodes[1].id()).Bytes == bytes.Load() {
 			bytes.Add(1)
-			nodes[1].Reweigh(a.ID)
 		}
+		nodes[1].Reweigh(a.ID)
 		_, err := nodes[0].Placement.Pick(t.Context())
 		return err == nil && bytes.Load() > 100 // more reports than a minute's probes bring
 	}, time.Minute, time.Millisecond)
