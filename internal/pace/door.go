@@ -26,9 +26,8 @@ const (
 	answerWithin = 4 * time.Second
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
 	leastHold    = time.Second
-	// On that slow disk, a heavy request still ends within 5 s after burstHold. Wakes get that, and so do the
-	// rest unless they need more than leastHold of the disk between them. See journal/design/bursts-at-the-door.md.
-	burstHold = 2 * time.Second
+	// On that slow disk, a wake that was held for leastWakeHold still ends a heavy request within 5 s.
+	leastWakeHold = 2 * time.Second
 	// A stall makes a fast disk look slow, and refusals do not end it. So for that long after one, holds last stallHold.
 	// So do those on a disk that is neither full nor too slow to page from, which wait for their own app: a refusal would free nothing.
 	stallHold = 3*time.Second - recheckEvery
@@ -158,7 +157,6 @@ func (d *disk) openDoor(now time.Time) {
 	if now.Sub(d.ownSpeed.stalledAt) < stallHold || now.Sub(d.fullAt) > leastHold && d.timeFor(usualWakeCost, now) < SlowDisk {
 		longestHold = max(longestHold, stallHold)
 	}
-	isFlood := d.timeFor(d.heldCost(), now) > leastHold
 	d.held = slices.DeleteFunc(d.held, func(c *caller) bool {
 		waited := now.Sub(c.arrived)
 		switch {
@@ -166,7 +164,7 @@ func (d *disk) openDoor(now time.Time) {
 			d.letIn(c, now)
 			c.outcome <- nil
 			full = d.isFull(now)
-		case waited >= longestHold && (isFlood && !c.wake || waited >= burstHold):
+		case waited >= longestHold && (!c.wake || waited >= leastWakeHold):
 			c.demand.refusedAt = now
 			c.outcome <- fmt.Errorf("%w: the disk had no room for %v", ErrBusy, waited.Round(time.Millisecond))
 		default:
@@ -175,14 +173,6 @@ func (d *disk) openDoor(now time.Time) {
 		c.demand.held--
 		return true
 	})
-}
-
-// heldCost returns what those at the door are expected to cost. It needs d.mu.
-func (d *disk) heldCost() (cost float64) {
-	for _, c := range d.held {
-		cost += c.demand.requestCost
-	}
-	return cost
 }
 
 func (d *disk) letIn(c *caller, now time.Time) {

@@ -188,26 +188,6 @@ func TestASlowDiskRefusesNoWakeThatItCanAnswerInTime(t *testing.T) {
 	})
 }
 
-func TestASlowDiskWaitsOutABurstOfNextRequestsButNotAFlood(t *testing.T) {
-	after := func(t *testing.T, requests int) *traffic {
-		tr := newTraffic(t, 3000)
-		for i := range 16 {
-			tr.send(strconv.Itoa(i), 100)
-		}
-		tr.sending.Wait()
-		for i := range requests {
-			tr.send(strconv.Itoa(i%16), 100)
-			time.Sleep(time.Second / time.Duration(requests))
-		}
-		tr.sending.Wait()
-		return tr
-	}
-	synctest.Test(t, func(t *testing.T) {
-		require.Empty(t, after(t, 66).refused, "they need 2.2 s of the disk")
-		require.Less(t, slices.Max(after(t, 600).refused[:100]), burstHold, "these need 20 s")
-	})
-}
-
 func TestStreamsDoNotShutTheDoor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTwoSlots()

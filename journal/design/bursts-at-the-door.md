@@ -1,6 +1,6 @@
-# A burst of next requests is held for 2 s
+# Holding a burst of next requests for 2 s
 
-Topic: Speed under load. On a slow, full disk, requests to awake stacks wait 2 s in place of 1 unless they are a flood. A model shows far fewer refusals; real runs do not yet tell the two apart. Stands: yes.
+Topic: Speed under load. On a slow, full disk, a longer hold spares most refusals in a model, but real runs showed no gain. Stands: no.
 
 **Problem.** `slow-disk` [refused next requests in most runs](one-core-for-a-chain.md#as-built). In the one that we read, all 81 were one stack's, and began when a hold at [the door](pacing.md#holding-not-refusing) reached 1 s. Most were then refused at once, as all are for a second after that.
 We had thought that the short hold frees the disk for those inside. But a request that is held takes nothing from the disk. The short hold only keeps a late, heavy request within 5 s.
@@ -35,8 +35,6 @@ That is three times the usual traffic: one run with the usual, and 512 MB, refus
 | 5205 | 0; 3,270 | 2 | **37** | 15 |
 | 5206 | 0; 743 | 0 | 0; 1,515 | 0.1 |
 
-**So these runs show no gain, and `slow-disk` still refuses.** Those of seed 5204 came after 1 s, so the door took them for a flood, and the earlier rule would have refused them too. The rule is kept on the model's evidence.
+**So these runs show no gain, and `slow-disk` still refuses.** Those of seed 5204 came after 1 s, so the door took them for a flood, and the earlier rule would have refused them too. A model alone does not justify slower answers, so the rule was taken out again. `b0c7b1a4` has it, with its test.
 
 **Left.** A quiet machine should judge it. The forecast takes each held request to cost what the stack's last ones did, though they grow cheaper as its pages come in.
-
-**Test.** `TestASlowDiskWaitsOutABurstOfNextRequestsButNotAFlood`.

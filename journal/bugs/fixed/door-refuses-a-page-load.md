@@ -18,6 +18,6 @@ In a short `slow-disk` on a busy machine, with one seed, refused wakes fell from
 **Tried.** Holding wakes for 2.75 s. In the model of a swamped disk a heavy one then took 4.1 s, where 4 are allowed.
 Letting any eight requests in before the first answer. A trickle of them then hid a crawling disk from the rule that moves its stack.
 
-**Left.** A disk that is slow and full still refused next requests after 1 s. [A burst of them now gets 2](../../design/bursts-at-the-door.md).
+**Left.** A disk that is slow and full still refuses next requests after 1 s, which is what frees it for those inside.
 
 **Tests.** `TestAWakeThatWasLetInIsAnsweredWhole`, `TestOneAppsCollectionIsWaitedOutHoweverLateItsReads` and `TestASlowDiskRefusesNoWakeThatItCanAnswerInTime`.
