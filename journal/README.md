@@ -96,7 +96,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [beside-the-faults](design/beside-the-faults.md) | Where "timers" and "running" go, by traces of full-size wakes, and what was cut. Most of the unexplained time is the way into and out of each fault. Stands: yes. |
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
-| Speed under load | [bursts-at-the-door](design/bursts-at-the-door.md) | On a slow, full disk, requests to awake stacks wait 2 s in place of 1 unless they are a flood. A model shows far fewer refusals; real runs do not yet tell the two apart. Stands: yes. |
+| Speed under load | [bursts-at-the-door](design/bursts-at-the-door.md) | On a slow, full disk, a longer hold spares most refusals in a model, but real runs showed no gain. Stands: no. |
 | Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
 | Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages. |
 | Speed under load | [choosing-a-node](design/choosing-a-node.md) | A wake goes to a holder with a quarter less steal, a takeover boots on the calmer survivor, and steal is not blamed on the disk. In a model that cuts late wakes by a fifth; no choice between two holders reaches the target. Stands: yes. |
