@@ -1,6 +1,6 @@
 # The wake's scenarios, beside `53947997`
 
-Topic: Tests and measurements. The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, and `small` misses 500 ms for want of processors. Stands: yes.
+Topic: Tests and measurements. The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes.
 
 The release `53947997` ("old") and the commit that each section names ("new") ran in turn, three times each. A pair shared a fresh seed, and the new `tidelab` drove both. The old code ran first, which tends to flatter the new.
 All ran on virtual machines with 32 AMD EPYC cores, 125 GiB, Linux 6.18 and one disk for three nodes. Shared programs were warm. Every run is listed, and times are in ms. No count here is enough for a p99.
@@ -108,3 +108,30 @@ The same commit, seeds and machine. The five heaps have their true 1 GB, but did
 | The disk, in GB/s | 2.9, 2.5, 1.9 | 2.8, 2.3, 2.2 | |
 
 No request missed. The new code's worst ratio is Java's collection in each run, and Ruby's is next. The goal of 1.2 is missed by 13 of the 30 sweeps.
+
+## `slow-disk`: missed, in a short form
+
+At `73e7372a`, with the seeds 310401 to 310403, in the form of [its design's runs](../design/capped-disks.md): 19 stacks, three of them with half the full heap, in two storms of 3 s.
+
+    bin/tidelab bench slow-disk --stacks 3 --heap-mb 512 --db-mb 32 --cache-mb 16 --idle 0s --rest 200ms --hot-wakes 16 --wakes 38 --train 0 --window 3s --follow 1s $common
+
+| | Old | New |
+|---|---|---|
+| 38 wakes: p50 | 549, 504, 503 | 363, 181, 431 |
+| … over the old one's, which must be 0.6 | | **0.66**, 0.36, **0.86** |
+| p90 | 2,462, 1,330, 1,139 | 953, 524, 860 |
+| Slowest | Refused, refused, 1,376 | 2,166, 1,152, 922 |
+| Over 500, with the refused; refused | 21, 20, 20; 3, 1, 0 | 14, 4, 18; 0, 0, 0 |
+| 169, 160 and 147 next requests: over 500; refused | 54, 56, 27; 16, 32, 3 | 30, 25, 15; 0, **8**, 0 |
+| MB read a wake | 48, 54, 51 | 47, 50, 34 |
+| The mean wake | 735, 553, 638 | 442, 235, 434 |
+| … in `app-faults` | 254, 164, 221 | 179, 83, 161 |
+| … in `server-faults` | 153, 114, 102 | 88, 44, 93 |
+| … in `timers` | 128, 121, 136 | 72, 23, 44 |
+| … in `pages` | 86, 72, 94 | 37, 46, 67 |
+
+No answer was wrong, and a storm had at most 0.02 s of steal. Faults are about 60% of the new code's mean wake. The traces of its slowest wakes and of its 8 refusals were not kept.
+
+## Not run
+
+`mixed-storm`, `variety`, `peers` and CRIU, `overload`, `far`, `awake`, `lone`, `cycle`, `burst`, `cold` and `sleep` have no section here.
