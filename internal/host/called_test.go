@@ -19,7 +19,7 @@ func TestTimersRunWhileRequestsWaitForTheCalledDatabase(t *testing.T) {
 	s := puppetStack(t, Options{})
 	awake := s.volume[app.Web] + "/awake"
 	s.eval(`new Promise(done => require("net").connect(5432, "127.0.0.1", done).on("error", () => {}))
-		.then(() => { setInterval(() => require("fs").writeFileSync("/data/awake", ""), 20); kept.n = 7 })`)
+		.then(() => { setInterval(() => require("fs").mkdirSync("/data/awake", {recursive: true}), 20); kept.n = 7 })`)
 	s.seal()
 	require.NoError(t, os.RemoveAll(awake))
 	spend, verdict := s.spec.Spend, make(chan error)
