@@ -132,6 +132,22 @@ At `73e7372a`, with the seeds 310401 to 310403, in the form of [its design's run
 
 No answer was wrong, and a storm had at most 0.02 s of steal. Faults are about 60% of the new code's mean wake. The traces of its slowest wakes and of its 8 refusals were not kept.
 
+## `lone` and `burst`: met at the median, in a short form
+
+At `73e7372a`, with the seeds 310501 to 310503. Three stacks have a quarter of the full heap, the rest of a burst are light, and none idles.
+
+    bin/tidelab bench lone burst --burst 16 --stacks 3 --heap-mb 256 --db-mb 16 --cache-mb 16 --idle 0s --rest 200ms --train 1 --wakes 32 $common
+
+| | Old | New |
+|---|---|---|
+| `lone`, 32 wakes: p50 | 61, 57, 51 | 49, 52, 47 |
+| p90; slowest | 69, 68, 61; 268, 83, 64 | 62, 71, 52; 96, 193, 54 |
+| Mean wait in `timers` | 11, 12, 11 | 5, 6, 6 |
+| Two bursts of 16: p50 | 174, 164, 161 | 146, 127, 148 |
+| p90; slowest | 275, 236, 240; 350, 311, 270 | 245, 269, 218; 273, 275, 256 |
+
+No request missed, and the cores waited under a second for their host in each run. The limit is 1.1 times the release's. The second pair exceeds it in `burst`'s p90 and `lone`'s slowest wake. `lone`'s goal of 30 ms is missed.
+
 ## Not run
 
-`mixed-storm`, `variety`, `peers` and CRIU, `overload`, `far`, `awake`, `lone`, `cycle`, `burst`, `cold` and `sleep` have no section here.
+`mixed-storm`, `variety`, `peers` and CRIU, `overload`, `far`, `awake`, `cycle`, `cold` and `sleep` have no section here.
