@@ -36,6 +36,7 @@ func TestCopiesTakeTurnsBesideAnotherNodesWakesAndNeverStarve(t *testing.T) {
 				var all sync.WaitGroup
 				for range senders {
 					all.Go(func() {
+						time.Sleep(time.Microsecond) // the first wake has begun
 						for receiver.AwaitCopy(ctx, c.bytes); wait.For(ctx, copyTime); receiver.AwaitCopy(ctx, c.bytes) {
 							copies.Add(1)
 						}

@@ -11,6 +11,9 @@ import (
 // showCaller tells a control panel what to offer. Each call is still checked when it is made.
 func (a *API) showCaller(w http.ResponseWriter, r *http.Request) error {
 	by := callerOf(r)
+	if !by.limited && by.owner != nil {
+		return failure(http.StatusForbidden, "this call describes a token, so it cannot be made on behalf of an account")
+	}
 	shown := client.Caller{Token: by.grant.Name, Account: by.grant.Account.Name(), Role: by.grant.Role, Calls: []string{}}
 	if by.limited {
 		owner, err := a.accounts().Get(r.Context(), by.grant.Account)
