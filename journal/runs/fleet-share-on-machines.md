@@ -10,7 +10,7 @@ Each was written down before its run.
 2. Is steal the price of waking a halted core, which a node could avoid, or a share of the host that it cannot get? [That has its own entry](../design/stolen-processors.md).
 3. Does it help to give a wake to the standby while the home has steal? Nine machines, with the rule on in every other 7 s.
 4. Does that hold with the true timers, the rule always on, and the new pacing of saves and copies?
-5. With [escorts](../design/one-core-for-a-chain.md), [a head start](../design/hello.md), [leading in](../design/leading-in.md) and [a better choice of node](../design/choosing-a-node.md), how many of 1,200 wakes miss, and how many of those ran on a calm host? Only so many wakes give a p99. 48 machines with five rounds take as many machine-hours as 30 with eight, in two thirds of the time.
+5. With [escorts](../design/one-core-for-a-chain.md), [a head start](../design/hello.md), [leading in](../design/leading-in.md) and [a better choice of node](../design/choosing-a-node.md), how many of 1,200 wakes miss, and how many of those ran on a calm host? Only so many wakes give a p99. 48 machines with five rounds take as many machine-hours as 30 with eight, in two thirds of the time. [That run has its own page](fleet-share-of-1200.md).
 
 ## The runs
 
