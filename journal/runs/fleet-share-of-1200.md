@@ -19,7 +19,7 @@ Each node had its full share of the fleet, but the fleet was 48 machines and not
 | Next requests | 48,055 | 40, 100; p99 242 | None failed; the slowest took 1,713 |
 | Awake stacks, during the rounds | 403,397 | 25, 82; p99 186 | None failed; the slowest took 1,035 |
 
-[Run C](fleet-share-on-machines.md#the-runs) had 23 slow wakes of 300, and this one has 34 of 1,200. Its hosts had more steal at the median, but the two are no pair.
+[Run C](fleet-share-on-machines.md#the-runs) had 23 slow wakes of 300, and this one has 34 of 1,200. This run's hosts had more steal at the median, but the two are no pair.
 
 | The 60 misses | Count | Cause |
 |---|---|---|
@@ -58,7 +58,7 @@ The report's own ratios, 1.8 and 1.6, flatter. Its probe gave a round trip of 16
 **The machines mostly wait.** While one of the quickest 90% ran, its machine's cores computed 26% of the time, waited for the host 5% and for the disk 2%, and idled 67%. The disk was busy 23% of the time, at 154 MB/s, and the network carried 1.4 MB/s.
 For the slowest 1% those were 28, 9, 2 and 61%, and the disk did less: 69 MB/s. Neither cores nor bandwidth are used up. A wake is one chain of small steps.
 
-**Why the last were last: a slower machine.** Medians by machine ran from 115 to 754 ms. The worst machines ran only one or two wakes, having given the others away.
+**Why the last were last: a slower machine.** Medians by machine ran from 115 to 754 ms. The two worst ran only three wakes between them, having given the others away.
 
 | Steal of the node that ran it, during the wake | Wakes | p50 | p90 | Slow |
 |---|---|---|---|---|
@@ -68,7 +68,7 @@ For the slowest 1% those were 28, 9, 2 and 61%, and the disk did less: 69 MB/s. 
 | 1 to 2 | 48 | 379 | 654 | 8 |
 | More | 11 | 734 | 1,060 | 10 |
 
-364 wakes were offered to a standby. 279 stayed on a busy home because the standby was no better, and those had 25 misses. Homes with steal of 2 or more had 130 wakes, of which only 24 ran on such a node.
+364 wakes were offered to a standby. 279 stayed on a busy home because the standby was no better, and those had 25 misses. Homes with steal of 2 or more had 130 wakes, of which at most 24 ran on such a node.
 
 ## With a node silent
 
