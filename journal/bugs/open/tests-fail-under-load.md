@@ -110,3 +110,7 @@ At a load of about 130, two tests of `test/chaos` [missed `takeover` by more tha
 With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` failed in one whole run of seven: none of its 30 requests was refused. It then passed 22 of 22 times, 12 of them beside busy cores. With the heap already in memory when the disk turns slow, as after a collection, it fails in just that way. That is the likely cause, and its set-up now checks for it and starts over. Its assertions are the same.
 
 `TestUsageAgreesWithTheKernelAndTheClient` once found a mean of 86 MB for 134, which is the mean of the app's memory before and after it had taken 100 MB more. By reading, `memory.stat` lagged at the first of its two samples. It now waits until a sample has shown the growth, and keeps its 2%. That failure was not reproduced.
+
+**At `a12162ba`,** with a load near 100 and about a fifth of the time stolen, two failed once each, and neither was traced.
+`TestPointsAndRewindsHoldUnderFaults` saw a stack silent for 14.1 s after a loss of power, of which 4.0 were starved. Meanwhile another stack was tried many times a second on a replica that was behind.
+In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never showed the stopped voter as demoted. That wait is long, so it may be a race in the product.
