@@ -111,6 +111,6 @@ With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp
 
 `TestUsageAgreesWithTheKernelAndTheClient` once found a mean of 86 MB for 134, which is the mean of the app's memory before and after it had taken 100 MB more. By reading, `memory.stat` lagged at the first of its two samples. It now waits until a sample has shown the growth, and keeps its 2%. That failure was not reproduced.
 
-**At `a12162ba`,** with a load near 100 and about a fifth of the time stolen, two failed once each, and neither was traced.
-`TestPointsAndRewindsHoldUnderFaults` saw a stack silent for 14.1 s after a loss of power, of which 4.0 were starved. Meanwhile another stack was tried many times a second on a replica that was behind.
-In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never showed the stopped voter as demoted. That wait is long, so it may be a race in the product.
+**At `a12162ba`,** with a load near 100 and about a fifth of the time stolen, two failed once each, and neither was reproduced.
+`TestPointsAndRewindsHoldUnderFaults` saw a stack silent for 14.1 s through two losses of power and a partition, of which 4.0 were starved. Meanwhile another stack was tried many times a second on a replica that was behind.
+In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never showed the stopped voter as demoted. It then passed 30 of 30 times. By reading, that is a race in the product: a demotion drops the voter and then enrols it as a learner, and nothing repeats the second step if it fails.
