@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/deadline"
 	"tidewell/internal/host/deploy"
 	"tidewell/internal/host/service"
 )
@@ -35,7 +36,7 @@ type appPart struct {
 func (a *appPart) init(in *Instance) *part {
 	a.part = part{
 		in: in, name: app.Web, kind: a,
-		queueLimit:  4 * time.Second,        // the proxy must answer within 5 s
+		queueLimit:  deadline.Queue,
 		wholeWithin: 100 * time.Millisecond, // nobody knows what a request will touch
 	}
 	a.folders = persistedFolders{in: in, turn: make(chan struct{}, 1)}

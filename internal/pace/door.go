@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/damage"
+	"tidewell/internal/deadline"
 )
 
 // A request that has reached its app can no longer be refused, and its faults take as long as they
@@ -23,7 +24,7 @@ const (
 	pageLoadRequests = 8
 	// A hold leaves time for a heavy request, beside two others, to end within answerWithin. So
 	// a fast disk holds for about 3 s, which outlasts an app's full collection, and a slow one for leastHold.
-	answerWithin = 4 * time.Second
+	answerWithin = deadline.Disk
 	heavyCost    = leastStacks * 3000 * 2 * requestOverheadBytes
 	leastHold    = time.Second
 	// On that slow disk, a wake that was held for leastWakeHold still ends a heavy request within 5 s.

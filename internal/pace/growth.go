@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/deadline"
 	"tidewell/internal/wait"
 )
 
@@ -25,9 +26,8 @@ const (
 	// slackBytes are for what a wake takes besides its pages, in the node and in the kernel.
 	slackBytes = 96 << 20
 	// longestTurnWait ends before a waiting thread is taken to hang. After it, the kernel kills a tenant if it must.
-	longestTurnWait = 12 * time.Second
-	// longestMemoryWait leaves a wake that is let in the time to finish.
-	longestMemoryWait = 3500 * time.Millisecond
+	longestTurnWait   = 12 * time.Second
+	longestMemoryWait = deadline.Memory
 	growthCheckBytes  = 1 << 20
 )
 

@@ -5,14 +5,13 @@ import (
 	"net/http"
 	"time"
 
+	"tidewell/internal/deadline"
 	"tidewell/internal/wait"
 )
 
 const (
-	// holdTime is how long a request waits for its app, from when it reached the machine.
-	holdTime = 4500 * time.Millisecond
-	// refusalTime is the promised 5 s, less a little for the answer to travel.
-	refusalTime = 4900 * time.Millisecond
+	holdTime    = deadline.Hold
+	refusalTime = deadline.Refusal
 	// overdueTime is how much longer a request is held once it is too late to refuse it. That outlasts a takeover and a boot.
 	overdueTime, overdueGap = 15 * time.Second, 250 * time.Millisecond
 )

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/deadline"
 )
 
 // How long a silent node is waited for. These weigh the wait against what a needless takeover would cost.
@@ -19,8 +20,8 @@ const (
 
 	// PatienceListedDown replaces PatienceWithImage for a node that its neighbours have given up. It may just have come back.
 	PatienceListedDown = 25 * time.Millisecond
-	// PatienceSoleHolder is for an owner whose images no other replica has. A quick boot still fits into a request's hold.
-	PatienceSoleHolder = 3 * time.Second
+	// PatienceSoleHolder is for an owner whose images no other replica has.
+	PatienceSoleHolder = deadline.SoleHolder
 	// StartSkew is how long after its own start a node expects that owner to start too. It leaves half of a takeover's 10 s.
 	StartSkew = 5 * time.Second
 )

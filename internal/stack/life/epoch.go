@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewell/internal/deadline"
 	"tidewell/internal/stack/ledger"
 )
 
@@ -13,8 +14,8 @@ var ErrAsleep = errors.New("the stack is asleep")
 
 // A call to a disk that hangs cannot be interrupted, so those who wait for a task have limits of their own.
 const (
-	// ClaimPatience is the time for a claim, and for its withdrawal. It leaves a proxy time to try another replica within its 5 s.
-	ClaimPatience = 3200 * time.Millisecond
+	// ClaimPatience is the time for a claim, and for its withdrawal.
+	ClaimPatience = deadline.Claim
 	// TearDownPatience holds for an epoch that has left no images: any replica can boot the stack.
 	TearDownPatience = time.Second
 	thawPatience     = 20 * time.Second
