@@ -233,6 +233,10 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 			return next, err
 		}
 		next.Borrows = a.Bundles.Borrows(next.Bundle)
+	} else if change.Persist != nil || change.Scratch != nil {
+		if err := a.addMissingFolders(call, &next, kept); err != nil {
+			return next, err
+		}
 	}
 	if next.Schedulers, err = a.findSchedulers(ctx, call.id, next); err != nil {
 		return next, err

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path"
@@ -11,6 +13,43 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/user/client"
 )
+
+// addMissingFolders gives a release that has no new code the folders that an upload or a build would have made.
+// An image stays as it is: packed anew, each of its hard links would become a copy.
+func (a *API) addMissingFolders(call stackCall, next *app.Release, kept []string) error {
+	files, err := a.Bundles.OpenFiles(next.Bundle)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	var missing []string
+	for _, folder := range slices.Concat(next.Persist, next.Scratch) {
+		switch name := app.InBundle(folder, next.OwnRoot); {
+		case hasFolder(files, name):
+		case next.OwnRoot:
+			return failure(http.StatusBadRequest, "the image has no folder at %s, or reaches it through a link: deploy the image again, with that folder for --persist or --scratch", folder)
+		case !hasRoomForFolder(files, name):
+			return failure(http.StatusBadRequest, "the release has a file or a link on the way to %s, and only a folder can be made writable: name the folder that holds the app's files", folder)
+		default:
+			missing = append(missing, name)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	after := a.lenderAmong(call.Context(), *next, a.Stacks.Replicas(call.id))
+	if next.Bundle, err = a.Bundles.WithFolders(call.Context(), next.Bundle, missing, after, a.heldBytes(call.id, kept)); err != nil {
+		return err
+	}
+	next.Borrows = a.Bundles.Borrows(next.Bundle)
+	return nil
+}
+
+// hasRoomForFolder reports whether nothing but folders lies on a path.
+func hasRoomForFolder(files *os.Root, name string) bool {
+	_, err := files.Lstat(name)
+	return hasFolder(files, name) || errors.Is(err, fs.ErrNotExist) && hasRoomForFolder(files, path.Dir(name))
+}
 
 // settleFolders makes sure that each writable folder can be mounted, and says which files the app will no longer see.
 // A rollback keeps what is persisted now, wherever the earlier release has that folder.

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -30,12 +29,7 @@ func Pack(w io.Writer, dir string, exclude []string, folders ...string) error {
 	defer root.Close()
 	bytesLeft := int64(MaxUnpackedBytes)
 	return Write(w, func(archive *tar.Writer) error {
-		missing := map[string]bool{}
-		for _, folder := range folders {
-			for ; folder != "."; folder = path.Dir(folder) {
-				missing[folder] = true
-			}
-		}
+		missing := withParents(folders)
 		err := walk(root, exclude, func(name string, entry fs.DirEntry) error {
 			delete(missing, name)
 			return packEntry(archive, nil, root, name, name, entry, &bytesLeft)

@@ -52,7 +52,14 @@ type item struct {
 
 // ReceiveTree is Receive for files on this node. One that has not changed since t.After keeps the time that it had there.
 func (s *Store) ReceiveTree(ctx context.Context, t Tree, heldBytes int64) (digest string, err error) {
-	var items []item
+	items, err := listTree(ctx, t)
+	if err != nil {
+		return "", err
+	}
+	return s.receiveItems(ctx, t, items, heldBytes)
+}
+
+func listTree(ctx context.Context, t Tree) (items []item, err error) {
 	err = walk(t.Root, t.Exclude, func(name string, entry fs.DirEntry) error {
 		if items = append(items, item{root: t.Root, name: name, entry: entry}); len(items) > MaxEntries {
 			return errTooLarge
@@ -60,8 +67,12 @@ func (s *Store) ReceiveTree(ctx context.Context, t Tree, heldBytes int64) (diges
 		return ctx.Err()
 	})
 	if err != nil {
-		return "", fmt.Errorf("pack folder: %w", err)
+		return nil, fmt.Errorf("pack folder: %w", err)
 	}
+	return items, nil
+}
+
+func (s *Store) receiveItems(ctx context.Context, t Tree, items []item, heldBytes int64) (digest string, err error) {
 	family := lineage{parent: s.lendUnchanged(ctx, items, t.After)}
 	if family.parent != "" {
 		family.lenders = []string{family.parent}
@@ -196,7 +207,9 @@ func unchangedBytes(it item, before *os.Root, lent loan) int64 {
 		return 0
 	}
 	// Compiled Python and Ruby name the times of their sources.
-	if kind := path.Ext(it.name); (kind == ".py" || kind == ".rb") && wasTime.Unix() != now.ModTime().Unix() || !hasContentOf(it.root, it.name, lent.path()) {
+	if kind := path.Ext(it.name); (kind == ".py" || kind == ".rb") && wasTime.Unix() != now.ModTime().Unix() {
+		return 0
+	} else if isItself := it.root.Name() == before.Name(); !isItself && !hasContentOf(it.root, it.name, lent.path()) {
 		return 0
 	}
 	return now.Size() + entryBytes

@@ -157,6 +157,7 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 	if err != nil {
 		return err
 	}
+	nameChangedSettings(current, *change)
 	folders := writable{find: image.Folder, ownRoot: true}
 	folders.persist, folders.scratch = image.Volumes(os.Stderr)
 	if err := folders.choose(p, current, change); err != nil {

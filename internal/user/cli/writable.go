@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -14,6 +15,8 @@ import (
 
 // noFolders in a list drops all folders but the list's.
 const noFolders = "none"
+
+var errSiteWritesNothing = errors.New("a static site has no program to write to a folder: leave out persist and scratch")
 
 // folderList is what the user has said of persist or scratch.
 type folderList struct {
@@ -114,13 +117,18 @@ func (w *writable) inBundle() (names []string) {
 	return names
 }
 
+// inSandbox returns the whole path of a folder that the user has named.
+func inSandbox(workDir, name string) string {
+	if name = path.Clean(strings.ReplaceAll(name, `\`, "/")); path.IsAbs(name) {
+		return name
+	}
+	return path.Join(workDir, name)
+}
+
 // inFolder returns a writable.find for an app's folder.
 func inFolder(dir string) func(string) (string, error) {
 	return func(name string) (string, error) {
-		folder := path.Clean(strings.ReplaceAll(name, `\`, "/"))
-		if !path.IsAbs(folder) {
-			folder = path.Join(app.CodeDir, folder)
-		}
+		folder := inSandbox(app.CodeDir, name)
 		for step := folder; strings.HasPrefix(step, app.CodeDir+"/"); step = path.Dir(step) {
 			if info, err := os.Lstat(filepath.Join(dir, app.InBundle(step, false))); err == nil && !info.IsDir() {
 				return "", fmt.Errorf("%s is a file or a link, and only a folder can be made writable: name the folder that holds the app's files", app.InBundle(step, false))
