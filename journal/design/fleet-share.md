@@ -13,7 +13,9 @@ It also leaves out awake neighbours, HTTPS, five minutes of idling, and renewals
 | A real renewal: libc grows by a few bytes in the node's own overlay of `/usr` | The product decides how it renews, so a better way shows here. A wake has the tag only if its app has a new boot | `restart` and `sleep`, which take another path. A preloaded library, which a static Go app does not map |
 | A wildcard certificate, whose key follows from the token | The manual advises one for many apps, and machines need exchange nothing | An ACME issuer for all machines. It adds round trips that `far` counts, and this scenario does not |
 | A sleeper that is not cold is woken, and is a miss | Every scheduled wake counts, and one hitch must not end a run of 30 machines | Ending the run; leaving the wake out |
-| A sleeper that woke on its standby is moved back | Each node keeps its five. One whose replica the cluster has moved away stays where it is, and its new machine checks that it is cold | Counting that as a miss, as the first run on separate machines did: the product had done nothing wrong |
+| A sleeper that woke on its standby is moved back | Each node keeps its five. One stays where it is if its first home has lost the replica or refuses the images, and is one more wake for its new home | Counting that as a miss, as the runs on separate machines did: the product had done nothing wrong |
+| Each machine checks all its replicas just before a round, and tells the others. A sleeper that is not cold on any one is a miss. All drop its files again a second before its wake | It may wake on any holder | Until the run of 1,200, a warm replica on another machine was only a note unless it was the home's, and a check that had failed minutes earlier stood |
+| Each machine times the way to the next one before each round | The first probe came while all machines started, and all probed one node by its name. It gave 16 ms where a whole way with TLS took 20 | |
 | The verdict needs the planned count, the default flags and separate machines | A lost file, or one given twice, would otherwise pass | |
 | After its next requests, the client asks the replicas which of them ran a wake. Each machine saves its counters, five times a second, and the report joins the two | A wake pays nothing for it, and any policy can be replayed over the real steal | The node's name in `Server-Timing`, which every visitor can read |
 | Two to eight rounds have a verdict | Two rounds follow a boot, so fewer are harder, and more machines end sooner | |

@@ -26,8 +26,8 @@ Each node had its full share of the fleet, but the fleet was 48 machines and not
 | Slow, on a node with steal of 0.5 or more meanwhile | 28, of 177 such wakes | The host. The slowest took 1,932 ms |
 | Slow, on a calmer node | 6, of 1,023 | Not looked into one by one. One took 1,053 ms, after a renewal |
 | Booted, in 0.6 to 4.2 s | 6 | After libc's update, [a node did not see the libc that the image had](../bugs/open/renewed-image-meets-old-library.md) |
-| Not cold: a node still held its files after 2 minutes | 6, all in the first round | [Evening out](../design/evening-in-flight.md) was moving their replicas. That was changed after this run |
-| The client could not move it back to its first home | 14 | The images did not arrive there, presumably for lack of disk. These woke in 90 to 435 ms, and count as misses by the scenario's rule |
+| Not cold: a node still held its files after 2 minutes | 6, all in the first round | [Evening out](../design/evening-in-flight.md) was moving their replicas, and was changed after this run. The client also kept a verdict that was over three minutes old at the round's start, so some may have been cold by then. It now looks again |
+| The client could not move it back to its first home | 14 | Four sleepers of one machine, round after round. The images did not arrive there, presumably for lack of disk, and the move was rightly refused. These woke in 90 to 435 ms, but were not checked to be cold. [The client now wakes such a sleeper where it is](../design/fleet-share.md) |
 
 So even the calm hosts alone are at the allowed rate, and no better.
 
@@ -91,4 +91,4 @@ For the slowest 1% those were 28, 9, 2 and 61%, and the disk did less: 69 MB/s. 
 |---|---|
 | Both holders of the images are on busy hosts | [A third holder](../design/choosing-a-node.md) would spare about a third of those, by a model. In several of the slowest, the third replica was calm. Or give the nodes cores of their own |
 | Six requests after a boot: p50 309 and 363 ms | Their own records are [most of their faults](../design/one-core-for-a-chain.md#what-a-chain-is-made-of), and a fault still costs three times the disk's latency |
-| 26 misses that are not slow wakes | Mend the old library, run the new evening out on machines, and let the client wake a sleeper where the cluster has put it |
+| 26 misses that are not slow wakes | Mend the old library, and run the new evening out and the new client on machines |

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/app"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
 	"tidewell/internal/user/client"
@@ -148,8 +147,21 @@ func (f *shareRun) noteTerms(began time.Time) {
 	if len(f.Machines) > 0 {
 		f.report.AddFigure(report.DiskRead, "MB/s", facts.ReadMBs)
 		f.report.AddFigure(report.PageRead, "µs", float64(facts.PageRead.Microseconds()))
-		f.report.AddFigure(report.RoundTrip, "µs", float64(facts.NetworkTrip.Microseconds()))
 		f.report.AddFigure("each machine: sync", "µs", float64(facts.PageSync.Microseconds()))
+	}
+}
+
+// probeNetwork times the way to the next machine while all sleepers sleep. At the start all machines are busy, and probe one node.
+func (f *shareRun) probeNetwork() {
+	if len(f.Machines) == 0 {
+		return
+	}
+	next := f.Machines[(slices.Index(f.Machines, f.Host)+1)%len(f.Machines)]
+	if trip, err := machine.RoundTrip(f.addr(next, meetingPort)); err != nil {
+		f.say("time the way to %s: %v", next, err)
+	} else {
+		f.report.Machine.NetworkTrip = trip
+		f.report.AddFigure(report.RoundTrip, "µs", float64(trip.Microseconds()))
 	}
 }
 
@@ -244,12 +256,14 @@ func (f *shareRun) playRound(ctx context.Context, round int) error {
 	if err != nil {
 		return err
 	}
-	f.evictHeld(ctx, unready)
-	start, err := f.shareSetting.meet(ctx)
+	f.probeNetwork()
+	plan := f.planRound(round)
+	start, awaitEvictions, err := f.proveCold(ctx, plan, unready)
 	if err != nil {
 		return err
 	}
-	plan, before := f.planRound(round), f.gauge()
+	defer awaitEvictions()
+	before := f.gauge()
 	f.say("round %d of %d: %d wakes begin", round+1, f.Rounds, len(plan))
 	f.traffic.timed.Store(&report.Span{From: start, To: start.Add(f.Window)})
 	err = each(ctx, plan, len(plan), func(ctx context.Context, a shareArrival) error {
@@ -269,75 +283,10 @@ func (f *shareRun) playRound(ctx context.Context, round int) error {
 	return f.countHandedOn(ctx, f.sleepers, report.FleetShare)
 }
 
-// awaitSleepers returns once the sleepers of all machines are asleep, at their first homes if they can be, or says why one of this machine's is not.
-func (f *shareRun) awaitSleepers(ctx context.Context) (unready map[app.ID]error, _ error) {
-	failures, unready := make([]error, len(f.sleepers)), map[app.ID]error{}
-	_ = forAll(indexes(len(f.sleepers)), len(f.sleepers), func(i int) error {
-		failures[i] = f.awaitSleeper(ctx, f.sleepers[i], f.nodes[f.homes[i/f.Stacks]].Name)
-		return nil
-	})
-	for i, s := range f.sleepers {
-		unready[s.id] = failures[i]
-	}
-	f.say("%d sleepers have had their time", len(f.sleepers))
-	_, err := f.shareSetting.meet(ctx)
-	return unready, err
-}
-
-func (f *shareRun) awaitSleeper(ctx context.Context, s *stack, home string) error {
-	if err := f.refill(ctx, s); err != nil {
-		return err
-	}
-	if err := sleepUntil(ctx, time.Now().Add(s.timer-s.unusedFor())); err != nil {
-		return err
-	}
-	if err := errors.Join(f.awaitOwnSleep(ctx, s), f.locate(ctx, s)); err != nil {
-		return err
-	}
-	if s.home != home {
-		if err := insist(ctx, func() error { return f.bringBack(ctx, s, home) }); err != nil {
-			return fmt.Errorf("move %s back to %s: %w", s.name, home, err)
-		}
-	}
-	return f.settle(ctx, s)
-}
-
-// bringBack leaves a sleeper where it is if the cluster has moved its replica off its first home, to even out the disks.
-func (f *shareRun) bringBack(ctx context.Context, s *stack, home string) error {
-	status, err := f.api.Status(ctx, s.name)
-	if err != nil || !slices.Contains(status.Replicas, home) {
-		return err
-	}
-	if err = f.api.Move(ctx, s.name, home); err == nil {
-		s.home = home
-	}
-	return err
-}
-
-// evictHeld checks every sleeper that has a replica here, whichever machine wakes it.
-func (f *shareRun) evictHeld(ctx context.Context, unready map[app.ID]error) {
-	held := slices.DeleteFunc(f.local.Stacks(), func(id app.ID) bool { return !strings.HasPrefix(id.Name(), namePrefix) || unready[id] != nil })
-	failures := make([]error, len(held))
-	_ = forAll(indexes(len(held)), len(held), func(i int) error {
-		failures[i] = f.evict(ctx, &stack{id: held[i], name: held[i].Name()})
-		return nil
-	})
-	for i, id := range held {
-		if _, own := unready[id]; own {
-			unready[id] = failures[i]
-		} else if failures[i] != nil {
-			f.report.AddNote(fmt.Sprintf("the replica on %s was not cold: %v", f.Host, failures[i]))
-			if status, err := f.api.Status(ctx, id.Name()); err != nil || status.Owner == f.Host { // its own client cannot know
-				f.report.Terms.Unfit = append(f.report.Terms.Unfit, "a sleeper was not cold")
-			}
-		}
-	}
-}
-
 // wakeSleeper counts a stack that was not cold as a miss, since its wake proves nothing.
 func (f *shareRun) wakeSleeper(ctx context.Context, a shareArrival, how request, series string, unready error) error {
 	visits := a.firstVisits()
-	if sleepUntil(ctx, how.due.Add(-time.Second)) == nil && unready == nil {
+	if sleepUntil(ctx, how.due.Add(-lastEviction)) == nil && unready == nil {
 		_, unready = machine.Evict(f.local.Paths(a.id)) // in case a node has touched it since the round began
 	}
 	if err := sleepUntil(ctx, how.due); err != nil {

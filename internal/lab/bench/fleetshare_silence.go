@@ -18,13 +18,14 @@ func (f *shareRun) playSilentRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.evictHeld(ctx, unready)
-	f.traffic.upset.Store(&upset{series: "awake stacks while a node is silent, the slow only", avoid: f.silentNode()})
-	start, err := f.shareSetting.meet(ctx)
-	if err == nil {
-		err = sleepUntil(ctx, start)
-	}
+	plan := f.planRound(f.Rounds)
+	start, awaitEvictions, err := f.proveCold(ctx, plan, unready)
 	if err != nil {
+		return err
+	}
+	defer awaitEvictions()
+	f.traffic.upset.Store(&upset{series: "awake stacks while a node is silent, the slow only", avoid: f.silentNode()})
+	if err := sleepUntil(ctx, start); err != nil {
 		return err
 	}
 	for _, n := range f.own.Nodes {
@@ -35,7 +36,6 @@ func (f *shareRun) playSilentRound(ctx context.Context) error {
 	}
 	f.say("one more round, with %s silent", f.silentNode())
 	f.logged = append(f.logged, report.Span{From: start, To: start.Add(f.Window + f.Follow)})
-	plan := f.planRound(f.Rounds)
 	err = each(ctx, plan, len(plan), func(ctx context.Context, a shareArrival) error {
 		how := request{due: start.Add(a.due), avoid: f.silentNode(), mayBoot: a.home == f.silentNode()}
 		if how.mayBoot {

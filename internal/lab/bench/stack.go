@@ -154,6 +154,8 @@ func (r *run) settle(ctx context.Context, s *stack) error {
 	return r.evict(ctx, s)
 }
 
+var errNotCold = errors.New("not cold")
+
 // evict waits until s has no process, open file or cached page on this machine.
 func (r *run) evict(ctx context.Context, s *stack) error {
 	for gap, began := settlePoll, time.Now(); len(r.local) > 0; gap = min(gap*3/2, time.Second) {
@@ -166,7 +168,7 @@ func (r *run) evict(ctx context.Context, s *stack) error {
 			left = fmt.Sprint(pages, " pages in the page cache")
 		}
 		if time.Since(began) > settleTimeout || sleepUntil(ctx, time.Now().Add(gap)) != nil {
-			return errors.Join(fmt.Errorf("%s is sealed, but after %v there is still this: %s", s.name, time.Since(began).Round(time.Second), left), ctx.Err())
+			return errors.Join(fmt.Errorf("%s is sealed, but %w after %v: %s", s.name, errNotCold, time.Since(began).Round(time.Second), left), ctx.Err())
 		}
 	}
 	return nil

@@ -61,18 +61,27 @@ func Probe(dir, addr string) (Facts, error) {
 		err = f.probeDisk(dir)
 	}
 	if err == nil {
-		f.NetworkTrip, err = median(probeRepeats, func(int) error {
-			conn, err := net.DialTimeout("tcp", addr, 5*time.Second)
-			if err != nil {
-				return err
-			}
-			return conn.Close()
-		})
+		f.NetworkTrip, err = RoundTrip(addr)
 	}
 	if err != nil {
 		return f, fmt.Errorf("probe the machine: %w", err)
 	}
 	return f, nil
+}
+
+// RoundTrip returns the median time of a TCP handshake with addr.
+func RoundTrip(addr string) (time.Duration, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr) // a name's lookup is no part of it
+	if err != nil {
+		return 0, err
+	}
+	return median(probeRepeats, func(int) error {
+		conn, err := net.DialTimeout("tcp", resolved.String(), 5*time.Second)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
 }
 
 func (f *Facts) probeDisk(dir string) error {

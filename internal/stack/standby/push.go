@@ -18,7 +18,7 @@ import (
 const hedgePushAfter = time.Second
 
 // ErrImagesStay means that a move would have lost the images, and with them the cache.
-var ErrImagesStay = errors.New("the images did not reach that node, or cannot run there; it needs the same kernel and processor features, may need an upgrade, and a home with --no-standby sends none")
+var ErrImagesStay = errors.New("the images did not reach that node, or cannot run there; it needs room on its disk and the same kernel and processor features, may need an upgrade, and a home with --no-standby sends none")
 
 // standbyCopy says which node has taken a copy of the images that ended an epoch.
 type standbyCopy struct {
