@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 
 func TestSettings(t *testing.T) {
 	runTogether(t, map[string]scenario{
 		"folders": aFolderBecomesWritableWithNoBuild,
+		"refers":  aVariableFollowsTheDatabase,
 		"bounded": settingsKeepToRolesAndCeilings,
 	})
 }
@@ -58,4 +60,27 @@ func settingsKeepToRolesAndCeilings(t *testing.T, c *harness.Cluster, name strin
 	c.Tidewell("suspend", name)
 	require.Contains(t, deployer.Refused("settings", name, "idle=1m"), "suspended")
 	require.Contains(t, deployer.Tidewell("settings", name), `idle = "30m"`)
+}
+
+func aVariableFollowsTheDatabase(t *testing.T, c *harness.Cluster, name string) {
+	const typed = "${DATABASE_URL}"
+	folder := siteFolder(t, map[string]string{"tidewell.toml": "[env]\nCACHE = '${REDIS_URL}/2'", ".env": "FILE=" + typed})
+	c.Deploy(name, folder, "-e", "POSTGRES_URL="+typed, "-e", "PASSWORD=pa$$${HOME}$DATABASE_URL")
+	require.Equal(t, "1", inData(c, name, `psql "$POSTGRES_URL" -Atc 'select 1'`))
+
+	// As every client of an earlier release stores it.
+	_, err := c.API(c.Live()).Deploy(c.Context(), name, client.Change{SetEnv: map[string]string{"EARLIER": typed}}, nil)
+	require.NoError(t, err)
+	c.Deploy(name, folder, "-e", "EARLIER="+typed, "-e", "DATABASE_URL="+typed+"&application_name=mine")
+	c.Tidewell("rollback", name, "v1", "--keep-env")
+	c.Tidewell("env", "set", name, "REDIS_URL=redis://127.0.0.1:1")
+
+	env := getPage(t, c, c.Live(), name).Env
+	require.Contains(t, env["DATABASE_URL"], "sslmode=disable&application_name=mine")
+	for key, want := range map[string]string{
+		"POSTGRES_URL": env["DATABASE_URL"], "CACHE": "redis://127.0.0.1:1/2", "PASSWORD": "pa$$${HOME}$DATABASE_URL", "FILE": typed, "EARLIER": typed,
+	} {
+		require.Equal(t, want, env[key], key)
+	}
+	require.NotContains(t, c.Tidewell("releases", name, "--json"), "application_name")
 }

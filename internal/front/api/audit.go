@@ -174,7 +174,7 @@ func noteChange(line audit.Line, change client.Change) {
 	noteUnlessZero(line, "rollback", change.Rollback)
 	line.Note("set", strings.Join(slices.Concat(slices.Sorted(maps.Keys(change.SetEnv)), slices.Sorted(maps.Keys(change.FileEnv))), ","))
 	line.Note("unset", strings.Join(slices.DeleteFunc(change.UnsetEnv, func(name string) bool { return strings.Contains(name, "=") }), ","))
-	change.Code, change.Rollback, change.SetEnv, change.FileEnv, change.UnsetEnv, change.Note = nil, 0, nil, nil, nil, ""
+	change.Code, change.Rollback, change.SetEnv, change.FileEnv, change.UnsetEnv, change.Refer, change.Note = nil, 0, nil, nil, nil, nil, ""
 	line.Note("settings", strings.Join(fieldsOf(change), ","))
 }
 

@@ -201,7 +201,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		base.History = current.History // or going back could drop the way forward
 		base = base.WithOff(current.Off...)
 		if change.KeepEnv {
-			base.Env, base.EnvFromFile = current.Env, current.EnvFromFile
+			base.Env, base.EnvFromFile, base.EnvReferences = current.Env, current.EnvFromFile, current.EnvReferences
 		}
 		nameRolledBack(current.Env, base.Env, out)
 	}

@@ -54,6 +54,15 @@ func (p Programs) Web(release app.Release, port int) Service {
 	return s
 }
 
+// Addresses returns the variables that lead to a stack's own database and cache, which are the same in every stack.
+func Addresses(release app.Release) map[string]string {
+	database := databaseURL
+	if release.ImageEnv[app.PlainDatabaseURL] != "" {
+		database, _, _ = strings.Cut(database, "?")
+	}
+	return map[string]string{"DATABASE_URL": database, "REDIS_URL": redisURL}
+}
+
 // Command describes any command that runs with a release's files and environment.
 func (p Programs) Command(release app.Release, argv []string) Service {
 	env, dir := baseEnv(), path.Join("/", release.WorkDir)
@@ -63,10 +72,7 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 		env["LANG"] = "C.UTF-8"
 	}
 	maps.Copy(env, release.ImageEnv)
-	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
-	if release.ImageEnv[app.PlainDatabaseURL] != "" {
-		env["DATABASE_URL"], _, _ = strings.Cut(databaseURL, "?")
-	}
+	maps.Copy(env, Addresses(release))
 	maps.Copy(env, release.Env)
 	env["PATH"] = strings.Join(append(slices.Clone(release.Path), env["PATH"]), ":")
 	trustProxy(env)

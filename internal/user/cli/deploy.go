@@ -67,6 +67,9 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if err := markReferences(ctx, api, v.App.Name, project.configEnv, &change); err != nil {
+		return err
+	}
 	if len(project.debugFlags) > 0 {
 		current, _, err := currentRelease(ctx, api, v.App.Name)
 		if err := cmp.Or(err, checkDebugFlags(project.debugFlags, current)); err != nil {

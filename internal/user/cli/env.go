@@ -47,7 +47,7 @@ func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
 
 type envSetVerb struct {
 	App         appArg   `embed:""`
-	Assignments []string `arg:"" sep:"none" name:"KEY=VALUE" help:"The variables to set."`
+	Assignments []string `arg:"" sep:"none" name:"KEY=VALUE" help:"The variables to set. In a value, $${DATABASE_URL} and $${REDIS_URL} stand for the app's."`
 }
 
 func (v *envSetVerb) Run(ctx context.Context, api *client.Client) error {
@@ -55,8 +55,11 @@ func (v *envSetVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	note := "set " + strings.Join(slices.Sorted(maps.Keys(env)), ", ")
-	return release(ctx, api, v.App.Name, client.Change{Note: note, SetEnv: env})
+	change := client.Change{Note: "set " + strings.Join(slices.Sorted(maps.Keys(env)), ", "), SetEnv: env}
+	if err := markReferences(ctx, api, v.App.Name, nil, &change); err != nil {
+		return err
+	}
+	return release(ctx, api, v.App.Name, change)
 }
 
 type envUnsetVerb struct {

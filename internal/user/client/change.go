@@ -32,6 +32,8 @@ type Change struct {
 	UnsetEnv []string          `json:"unset_env,omitempty"`
 	// FileEnv is from the project's files. It yields to SetEnv, of this change or an earlier one.
 	FileEnv map[string]string `json:"file_env,omitempty"`
+	// Refer names those of them in whose values ${DATABASE_URL} and ${REDIS_URL} stand for the app's. All other values are plain text.
+	Refer []string `json:"refer,omitempty"`
 
 	Idle        *time.Duration  `json:"idle_ns,omitempty"`
 	MemoryBytes *int64          `json:"memory_bytes,omitempty"`
@@ -242,8 +244,7 @@ func (c Change) Apply(base app.Release) (app.Release, error) {
 	if r.Bundle == "" {
 		return r, errors.New("the app has no release yet: run `tidewell deploy` first")
 	}
-	var err error
-	if r.Env, r.EnvFromFile, err = c.applyEnv(base); err != nil {
+	if err := c.applyEnv(&r); err != nil {
 		return r, err
 	}
 	r.Idle = given(c.Idle, cmp.Or(r.Idle, app.DefaultIdle))
