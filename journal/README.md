@@ -128,6 +128,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [excusing-starvation](design/excusing-starvation.md) | Why a missed deadline is excused only by time that the run's own processes lost, and three more gaps in the tests. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
 | Tests and measurements | [fleet-share](design/fleet-share.md) | `fleet-share` gives each node a fleet's share of sleepers, awake stacks and names, on one machine or many, and slow requests keep their evidence. Stands: yes. |
+| Tests and measurements | [manual](design/manual.md) | The README, the manual and the changelog went from 54,000 words to about half, by giving each fact one place. Stands: yes. |
 | Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |

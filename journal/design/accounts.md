@@ -78,3 +78,11 @@ The plan was to delete the tenures of names and the roster, once each stack arch
 | Accounts and tokens | They belong to none |
 | A tombstone | A destroy deletes the replicas that would upload it, and `destroy --lost` has none. Either the verb [waits for the store](archive-retires-by-record.md), or some node reads the directory's notes, which is the roster's work |
 | Domains | A stack's list may lack some, and `recover` clears it. Two stacks' archives could also name one domain, with only clocks to say whose it was last |
+
+## Tokens without an account, in detail
+
+It cannot raise `--memory`, `--disk`, `--cpus` or `--processes` above what the cluster's token last gave for that app or, where it gave nothing,
+above the default. A fork that it makes begins with its parent's limits, but not with a raised ceiling. To raise a ceiling, deploy once with the cluster's token and that flag. It can deploy only files that it has uploaded, or that the app has already.
+
+When an app is destroyed, its tokens do not cover an app of that name that the operator, or a later token, deploys. They may
+deploy the name again themselves while it is free, under the old ceiling where that was below the default, so revoke the tokens of a customer who leaves.

@@ -23,3 +23,23 @@ So `Follow` takes no index from the stream, and a seeded test leads between poin
 A token names apps by name. One that is restored beside a stranger's app of that name must not reach it, so the directory notes where each restored stack came from.
 
 **Not built.** Idle apps do not leave the local disks. Bundles are never collected, nor is the note of a restored stack's origin.
+
+## Uploads and restores in detail
+
+`status` shows an app's last uploaded point. An app with `--history none` or a short disk is uploaded too. **One whose only disk, or two of whose three, are [down to the last 96 to 288 MiB](../../docs/history.md#which-points-there-are) falls behind**, which `status` and the lag show. It is then uploaded only asleep and whole, with a pause of 8 s for each of its MiB, or 6 hours at most.
+An orderly stop waits up to 30 s for its last uploads, and logs the apps that it leaves behind.
+
+The verb can be repeated: an app is left alone unless all its nodes were removed, and what you have destroyed, removed or revoked since stays so.
+An app that has lost its name with a shard of the directory fails while a node holds it, or one that is down may: run `recover --all` first.
+If a node dies meanwhile, the next restore or deploy of that name clears away the half, and asks to be repeated.
+Each cluster writes only under its own **lineage**; `--lineage` chooses if there are several. For a whole restore the cluster's own counts once it has lost an app's nodes or a shard of its directory.
+
+Only `destroy`, `domains remove` and `tokens revoke` keep a thing out of a restore. What the cluster has merely lost comes back, a token too: revoke that even if it is no longer listed. That needs every node at level 6.
+A whole restore also gives each app back to the tokens that covered it and have outlasted its loss. `--app` changes no token.
+Of several apps with one name, a restore takes the one that was not destroyed, or else the latest. If an app went back, as after `recover`, it takes the present history. It names the others, which stay in the archive.
+
+Each upload is read back, and each app's objects again once a week. In a restore, a missing or damaged object fails its app by name.
+What the store loses is uploaded again at the app's next point, after a `status`, or in about an hour.
+So is what it moves to cold storage, such as Glacier, so exempt the archive from such rules. A restore names any cold object that it needs, which the store must bring back first.
+A call to S3 that makes no progress for 2 minutes is tried again; completing a large upload may take 30. Unfinished uploads are removed, for which the keys must be allowed to list and abort multipart uploads. An object can have 5 TB.
+An app is uploaded whole again once its changes outgrow it, and the older objects go a day later. Destroyed apps, old lineages and releases' files stay until you delete their folders.

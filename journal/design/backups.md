@@ -104,3 +104,21 @@ Settings from `ALTER DATABASE` and `ALTER ROLE` stay, unless the backup sets the
 ## When a database restarts for a backup
 
 The database restarts before its first backup if it has many thousands of tables, or forces row security and is older than the role `backup`. It also restarts for a backup or restore if the app has taken every connection.
+
+## When a backup fails, and what a restore allows meanwhile
+
+`database.dump` is one snapshot in `pg_dump`'s custom format, with every row whatever the row security, but for those that an extension ships, such as PostGIS's stock reference systems. `data.tar` is taken afterwards, from one instant of `/data`, for which the app is paused briefly.
+A command from `tidewell run` is not paused, so its files are as a power cut would leave them. The folder gets its name only once it is whole.
+
+**Restore the whole folder if you can.** It may also hold `role-settings.json` (up to 16 KiB of `ALTER ROLE` settings) and `search-paths.json` (up to 256 KiB).
+Without the latter, a dump does not say which `=` a view uses for types such as `citext`. Where that matters, the restore is refused, and names the `--search-path` to give.
+
+The node tries each dump in a throwaway database, so a backup takes about as long as a restore, and an app's backups take turns. A backup fails, and says why, if:
+
+- the dump does not load, or would change a generated column's values or a definition's operators. The usual cause is a function that is wrongly declared `IMMUTABLE`;
+- the trial fits neither on the node's disk nor in 512 MiB of memory. The files are then kept in `FOLDER.untried-TIME`;
+- migrations keep interrupting it, although it [begins again several times](../design/backups.md#backups-and-restores-in-detail), or a restore or rewind comes between its parts.
+
+`restore` builds a new database, of the same major version, and a new `/data` beside the old ones. Meanwhile the app serves, its disk limit is tripled, and the old data does not count against it. The input may pause for 2 minutes, and the load may take a day.
+
+A plain dump must end with `pg_dump`'s last comment. It may be saved on Windows, or come from a later PostgreSQL if it uses no later feature. The other formats need a `pg_restore` on the node that reads them.

@@ -123,3 +123,101 @@ Six Redmine requests at once take about 500 ms or more with no wake at all, on i
 - Stacks drew their turns from one queue, so a sweep could end before its slowest app had had its collection.
 
 `05eb3e7` is the first commit that did the main job. It cannot start parts on Linux 6.18, but can on 7.3.
+
+## Each scenario in full
+
+- A stack idles for 15 s before each sleep, so its pool has closed its database connections. A new stack idles 75 s, until V8 has
+  compacted its heap. Unless `--train 0` is given, it is woken twice before it is measured.
+
+| Scenario | Shape |
+|---|---|
+| `lone` | One wake at a time, on a route that the stack has seen |
+| `unseen` | The same with new fixed records and 300 drawn ones |
+| `kept` | `lone` with no idling, so the pools' connections are still open |
+| `peers` | `lone` with whole images loaded (`--eager-restore`), and with no images |
+| `storm` | A hot node takes 40 wakes and each other node 3, with heaps of half, once and twice the size. 40% land in the first second and the rest within `--window`. 30% are six requests at once, timed to the slowest. 15% of the stacks are being saved in the first second. 10 s of traffic follows each wake, spread over stacks and routes by Zipf's law. A stack that has left the hot node for its standby is moved back, asleep, before the next storm. |
+| `slow-disk` | `storm`, with all nodes in one cgroup that is capped at 250 MB/s and 3,000 IOPS |
+| `burst` | N wakes in one instant on one node |
+| `failover` | `storm`, and the node that is home to most stacks gets SIGKILL after 0.5 s. An awake stack is asked again after a 502. |
+| `cold` | Images removed, or damaged on every node |
+| `awake` | Steady work, beside the same programs with nginx, one synchronous standby and no Tidewell, in five alternating rounds |
+| `sleep` | The sleep after one request |
+| `idle` | What idle stacks cost their nodes. Its first parts also run alone: `idle-disk` for apps that store next to nothing, `idle-awake` for the CPU of those that are awake, and `idle-next` for `--next-apps` Next.js apps with one lock file, built on the nodes |
+| `verbs` | Deploy, sleep, `ls`, `logs`, tunnels and transfers, at the usual size and at ten times it |
+
+More scenarios bring their own defaults, so each runs alone. Any flag overrides them, and `--quick` cuts a run to under three minutes.
+
+| Scenario | Shape | Headline |
+|---|---|---|
+| `fleet-share` | [The promise's own load](#the-fleets-share): on each node 5 full-size sleepers, which wake within a minute over HTTPS, beside 7 awake stacks and 120 registered apps | The wakes that miss 500 ms |
+| `rolling` | That crowd on one machine, with 15 s timers, while `tidewell roll` reboots each node into another kernel build and libc is then updated on each | Refusals, boots and each p99 |
+| `mixed-storm` | `storm` from a new crowd's first wake: 8 full-size stacks and 38 that are 16 times smaller, 368 wakes. Pool three runs for a p99. | p99 |
+| `full-storm` | The same with 14 full-size stacks, 12 of which wake on one node in 1.1 s. Pool four runs. | p99 |
+| `cycle` | Rounds of a burst of 16 (three full-size heaps, the rest light), 11 s of idling, and the sleeps with their copies. A cgroup counts the nodes and all that they start, without a pause between rounds. The kernel's own threads are not counted. | CPU per wake. Its three steps are listed too. |
+| `small` | `storm` on two cores, which the three nodes and the client share: five stacks a node, an eighth of full size, 15 wakes in a minute. Part of a large machine is milder than a two-core machine, since the kernel's work runs elsewhere. | p99 |
+| `far` | 100 nodes in a network of their own, 0 and 20 ms apart in turn. Tiny stacks wake through a node that is new to them and has no connection to their home: by name, by domain, and over HTTPS | Round trips in a row: the slope of the median wait |
+| `overload` | A light `storm`, alone and then while one app of the hot node gets 2 and 10 times its capacity for `--flood` (a minute). Its clients leave after 10 s. | The share of its rate that the app keeps; when, at half load, its last request failed or took over 250 ms; the neighbours' p99 and misses |
+| `noise` | 12 stacks with the default idle time each get 12 probes and crawls an hour, then a monitor's call each minute, and then a page that writes each minute. A visitor comes before and after. | The share of the time in which a stack has a process; CPU and bytes written for each request |
+| `beside` | One stack at a time is woken by six requests on new routes: alone, and while a neighbour of 2 GB is saved, copied or swept, or a node is drained | Each series, and the time that the neighbour's work takes |
+| `sweep` | One wake at a time. Every third request first reads each object of a 1 GB heap, or runs the runtime's full collection. | The wait less the same request's time awake, over the time to stream `--heap-mb` at the probe's bandwidth |
+| `variety` | `storm` over 25 stacks of 13 apps, which fall asleep on their own timers. After each storm an eighth of its stacks rest for three minutes. Those to be saved in the first second are woken one idle time before it. Pool six runs. | p99. Each app has a row, beside its time awake. |
+
+The apps of `variety` are:
+
+- The reference app in Node, Python, Go, Java and Ruby, with heaps of random bytes, of text or of small objects. Two have three workers, forked over a filled heap.
+  Their routes read from 23 to 2,333 records, and one never reads the same twice.
+- [Redmine, Miniflux and Gitea](../../examples/real), filled from the seed, on six routes each. An answer must show the items that it was asked for, and one route commits an item.
+
+A time awake is the median of three requests of that kind, after two more, before the stack's first sleep.
+
+### The fleet's share
+
+`storm` crowds one node. `fleet-share` gives each node what it would have in a fleet of 400,000 apps on 3,000 nodes, so report the two together.
+
+- Sleepers have heaps of 512 MB to 2 GB, and fall asleep on their own 5-minute timers. A round begins once all of them are cold on all machines. One that is not counts as a miss.
+- Each of eight rounds wakes every sleeper through a random node, with a whole TLS handshake and a wildcard certificate. 30% get six requests at once. A tenth of the nodes, rounded up, take their wakes in 20 s.
+- The awake stacks have 512 MB of heap, and get 4 requests a second all the time, by Zipf's law. The nodes' CPU per wake includes that traffic.
+- The first round follows the deploy. Before the fifth, libc is replaced in each node's own overlay of `/usr`, and the nodes renew every sleeper and every awake app.
+- `--cut-off` adds a round in which one node is paused. It is reported apart.
+
+The promise is met if at most 6 of 1,200 wakes miss 500 ms, which takes 30 machines. With fewer `--rounds` and more machines, more of the wakes follow a boot, and the report says so.
+The last line has a verdict only for whole runs on separate machines, with the other flags at their defaults.
+Otherwise it gives the count, the misses and the slowest wake, and says why there is none.
+
+    bin/tidelab bench fleet-share --idle 30s --rounds 3 --renew-within 1m    # three nodes on this machine, shortened: about 60 GB
+
+## Reading a run, and driving other machines
+
+To compare two versions, run each in turn with `--binary` and the same `--seed`, which repeats the arrivals and requests. Judge by the last line's faults, memory and CPU, which
+[vary far less](../design/paired-storms.md) than its waits, and repeat a run that shows much steal or foreign disk traffic.
+`--floor N` ends a run with its first N storms again, against awake stacks.
+
+The slowest wakes are listed with their critical path, from `Server-Timing`:
+
+| Step | Is the wait for |
+|---|---|
+| `route` | The connection, the directory, the home and its door |
+| `claim`, or `queue`, `rebuild` and `pages` | The log and the volume, or else the app's turn, its processes and the rest of its working set: whichever is longer |
+| `servers`, `late-servers` | PostgreSQL and Redis, before the app runs or at its first call |
+| `timers` | The app's timers that fell due, with their faults |
+| `app-faults`, `server-faults` | The pager. Threads' faults overlap, so these are upper bounds |
+| `running` | All else: the programs' work, processors, files and commits |
+
+A request that misses, or takes over 250 ms, keeps its evidence in `bench.json`: its `traces`, what the client's `machine` did meanwhile (processors, steal, disk and pressure),
+and the `logs` of that machine's nodes from 2 s before it to 2 s after. The worst one's is printed above the headline.
+
+`--runtimes` picks the apps of any scenario, as in `node`, `java-text`, `ruby-objects-forked` or `gitea`. They are built on the spot, so run inside the repository.
+`awake`, `sweep` and `variety` need the packages in `scripts/packages-long.txt`, and Gitea comes from conda-forge through `micromamba`. For a machine that cannot
+build them, run `tidelab apps DIR` elsewhere and pass a copy of that folder as `--apps`. The nodes still need the runtimes' packages.
+
+To drive a cluster on other machines, run this beside each of its nodes:
+
+    tidelab evict --dir /var/lib/tidewell
+
+and then, from anywhere:
+
+    TIDEWELL_TOKEN=... tidelab bench storm --api HOST:7070 --rest 4s
+
+For `failover` there, name a node with `--hot` and a time with `--start-at`, and kill that node half a second later. For a slow
+disk, cap the disks yourself and run `storm`. For `small`, run one client on each machine, with `--node-dir` and `--home NODE=5` for each of its nodes and a common
+`--start-at`. For `cycle`, give `tidelab evict` a `--meter :PORT` on each other machine, and name them all with `--meter HOST:PORT`: it then counts all of those machines' work.

@@ -64,4 +64,4 @@ the replica with the images gave up and passed the request to the next, which ha
 Diffs and copies travel on streams of their own, a few at a time. A diff that is cut short changes nothing.
 
 Dormant groups send no heartbeats. Instead, each node lists the groups that may differ between their members, as after a restart, and [compares them](log-per-stack.md#leading-unloading-and-members-that-were-away) until they agree.
-A replica with another history is [set aside](../../docs/cluster.md#forked-histories), never patched or deleted. A voter is replaced through a learner and joint consensus.
+A replica with another history is [set aside](../../docs/recovery.md#forked-histories), never patched or deleted. A voter is replaced through a learner and joint consensus.

@@ -23,3 +23,7 @@ A study, by a model, found that its next visitor waited 3.1 s for a local issuer
 **Left.** If the issuer is down for the whole last third, a handshake still waits for it.
 
 **Tests.** `TestUpkeepOverAYear`, and `TestASleepersCertificateIsRenewedWithoutAVisitor` with Pebble.
+
+## The budget of orders
+
+An app gets 50 orders in 3 hours. After 10 failures in an hour it gets only renewals, and after 3 a name gets none. After the issuer has rejected 50 orders of the whole cluster in 3 hours, an app that had one in that time only renews its other names, and the rest order one at a time.

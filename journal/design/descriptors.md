@@ -49,3 +49,38 @@ Redmine under Puma took 3,000 to 6,000 faults and read 300 to 450 MB on every wa
 image on tmpfs a wake still took 400 ms, against about 150 ms for the next request. Loading the rest of a small process after fewer
 faults brought that to 257 ms over ten wakes. The guess was that each page view triggers a collection. It was wrong: see
 [broad-working-sets.md](broad-working-sets.md).
+
+## What is kept, what passes, and what differs
+
+SQLite knows an open database by its device and inode numbers. In `/data` both last through every sleep and move, [by means of a loop device](../design/lasting-device-numbers.md#the-volumes-number). On a node without loop devices, an app that has any file open in `/data` sleeps by a clean stop.
+So does one with a database open in `/tmp`, which is known there by its header, its locks, or a name that ends in `.db`, `.sqlite` or `.sqlite3`.
+In a process that has SQLite's code, any file there counts that is open with `O_NOFOLLOW` and holds a multiple of 512 bytes, as an empty temporary file of Python's does.
+
+| Kept | With |
+|---|---|
+| Files and folders | Offsets, flags, sharing between processes, and POSIX, OFD and `flock` locks |
+| Pipes, named or not | Size and unread bytes |
+| TCP on the stack's loopback | Addresses, backlog, options, unread and unsent bytes, half-closes |
+| Unix sockets and pairs | Names, options, unread messages, half-closes, `SIGIO` owner |
+| UDP | Addresses, options and a pending refusal |
+| epoll, eventfd, signalfd, timerfd, pidfd, inotify | Watches, counts and time left |
+| memfds and deleted files | Contents, modes, seals and mappings |
+| `/tmp` and `/dev/shm` | Files, links, modes, times of modification and access, and the inode numbers of the first 1,024 files and of all that are open or mapped |
+| System V segments, semaphores and queues | Ids, keys and contents |
+
+A mapped memfd of 8 MiB or more that allows no seals is part of the program's memory: it has no limit of its own, and only changed pages are written. If the program still has its descriptor,
+all of it is loaded before the program runs. ZGC's heap is such a memfd, so a JVM wakes sooner with any other collector.
+
+Some state passes by itself: a connection not accepted yet, descriptors in flight, urgent data, an empty message that was peeked at among others, a message without the credentials that are asked for, or unread packets whose sender is gone or not their pair on a Unix socket, a one-shot epoll watch that has fired on a pipe or socket that is no longer ready, unread inotify events or UDP datagrams, an open file
+under a thread's folder in `/proc` or a rare one of an ended process, a `connect` under way, and a large folder outside `/data` that is listed in part.
+The stack then runs for a moment and is frozen again, and is stopped only if that lasts for seconds. An idle stack stays awake for it for a minute more.
+
+- Rare socket options, such as the congestion algorithm, are the defaults.
+- A TCP connection that has ended for good has another local port. A Unix socket's name is the full, present path of its file.
+- A reaped process's open file in `/proc`, such as `stat`, `cmdline` or `maps`, is at its start again, where a read fails with `ESRCH`.
+- Pipes, sockets, `/`, and files in `/tmp`, `/etc` and `/dev` get new device or inode numbers and times of birth and change at a wake, even while open. Other files outside `/data` do after a move, and can after the restart of a node that shares its machine.
+  A program that polls such a file sees a change. The dynamic loader is given the new numbers of its libraries.
+- A deleted file comes back with new times and a new inode number: in `/data` if it was there, or else as a memfd.
+- `SO_PEERPIDFD` fails with `ENOPROTOOPT`, as before Linux 6.5. `SO_PEERCRED` is kept. A connection whose listener is gone loses that address.
+- During a freeze, and as a page comes in after a wake, a thread is confined to one processor for some microseconds. Other threads can see that, and it seldom can itself. A `sched_setaffinity` in that instant can be lost.
+- An edge-triggered epoll watch on a ready descriptor fires once more.

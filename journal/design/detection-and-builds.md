@@ -80,3 +80,24 @@ Three nodes on one machine that other work had overloaded. Packages came from th
 
 Small apps of our own covered Yarn 1 and 4, uv and Poetry. 11ty/eleventy-base-blog did not install, as the registry lacked one of its packages.
 Never run: PyPI and RubyGems themselves, gems that compile, Pipenv, Jekyll, a fetched Ruby or Go, and a real Docker or Podman.
+
+## The rules of a build in detail
+
+The first row that can start the app wins, unless the `Procfile` starts another's program. A `package.json` beside another language builds its assets, and a worker in another language gets its packages too.
+`.tool-versions` and `mise.toml` are read too. Development packages stay installed for Node. For Vite, Next.js and their like, `.env.production` goes before `.env`. A name that any other `.env.MODE` file sets too reaches the build in a `.env` file, so the builder chooses as it does on your machine. A value from `-e` or `env set` beats them all. What a build makes of a variable changes with the next `deploy`, not with `env set`. A Rails app gets a random `SECRET_KEY_BASE` unless it has one or a `RAILS_MASTER_KEY`.
+
+A folder with a `Procfile` is **deployed as it is**, on the node's own runtimes, if it brings its packages, a bundled script or a compiled program, needs none, or has a `build` setting.
+So is a Python or Ruby app that has run that way so far, or a new one whose listed packages the node has. If it asks for a version, `deploy` says that it may get another. If going as it is would end an app's builds, or skip a new Node app's `build` script, `deploy` is refused until `runtime` chooses.
+
+A build runs in a sandbox with the app's variables and outbound access ([a fork's](../../docs/history.md#forking) never has both), but no database. It gets the processor time that the node's apps leave, and the app's memory limit, or 4 GiB if that is more.
+It is killed after the node's `--build-timeout`, or once its folder passes the app's `--disk`, holes and caches included, or is 256 folders deep. A node runs one build for every four cores, at least two, and one for each limited token.
+
+That node keeps the caches of the app's last build for a week, or until its disk has under 4 GiB free, or until its first sweep after a `destroy`: about ten minutes. The next one there with the same token reuses the downloads and the compilers' caches, except for Rails' assets, the data that Next.js has fetched, and Go with C code of its own.
+Packages are installed anew each time. The name `.tidewell` in the app's folder is the platform's.
+
+A release [stores only](../design/shared-release-files.md#what-a-redeploy-costs) the files that differ from the one before, and the others keep their earlier times. That also holds for an uploaded folder of 16 MiB or more from its third release on, but not for an image.
+
+Packages that apps have in common are [stored once on a node](../design/pooled-packages.md), some seconds after a deploy: the files in `node_modules`, `site-packages`, `vendor` and `gems` of a build, or of a folder with 16 MiB of them.
+Each app's [room for releases](../../docs/deploying.md#limits) counts them in full.
+
+Anything else is refused with the line to add, and the app stays as it is. So is a builder's site with PHP or the like in `public` or `static`. Builders copy those folders into the site unread, so keep no other server's script there. A `start` script that runs a development or preview server is passed over.

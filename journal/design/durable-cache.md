@@ -57,3 +57,10 @@ One run each, of three nodes on one machine with a load of 70 on 32 cores.
 Through an exit of Redis, a kill and three power cuts, 1,218 acknowledged jobs of BullMQ and 1,230 of Sidekiq were each held once. A BullMQ queue that Redis 8.8 had written and rewritten came up whole on 7.0.
 
 **Not mended.** A command that an earlier Redis lacks keeps it from loading the file, and [the app moves on](../bugs/fixed/earlier-redis-cannot-replay.md). Sidekiq's free edition takes a job out of Redis while it runs, so a crash loses that one, as on any server.
+
+## Changing the mode, and a file that does not load
+
+A deploy that makes it durable, or asks for `volatile`, stops the app while Redis restarts with its keys, also with `--no-start`. If the keys would be lost, for lack of disk space or because a Redis is too old, it stays volatile and the deploy fails. If an app loses its workers, Redis becomes volatile at its next boot or [renewal](../../docs/operating.md#package-updates), but not while the app is a static site.
+
+Redis refuses `SAVE`, `BGSAVE`, and a `CONFIG SET` that changes how it persists; a durable one also `REPLICAOF`. The append-only file is rewritten whenever a boot would repeat 1.5 s of work. It is outside `/data`, `--disk` and backups. If a node's disk has
+[no room](../../docs/volume.md#when-it-is-full) for it, Redis exits at each write, which it does not acknowledge. If Redis refuses the file, as damaged or as a later version's, the app moves to each replica that has yet to try it. It does not boot until one loads it, or `deploy --redis volatile` gives the file up.

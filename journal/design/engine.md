@@ -116,3 +116,31 @@ The stub also holds a copy of every userfaultfd, and kills the other processes i
 | Memory | Addresses, protection and keys, sharing, `madvise` flags, locks, seals, stack growth, the vdso |
 
 `go test -run WakefulTwin ./internal/engine/capture` compares programs that are surveyed and put to sleep with twins that are not.
+
+## What a program can notice, and why
+
+A save stops every thread with ptrace, reads its state, and writes that with the changed pages. A thread that is reading the clock, or is in a [blocking transfer](../../docs/compatibility.md#blocking-transfers), runs on until it has finished. After 2 s the freeze is abandoned.
+None of this harms the processes, so a thaw can come at any moment. A frozen tree that is killed, or whose node dies, runs no further instruction.
+
+| After a wake | Why |
+|---|---|
+| Each process's or thread's `stat` in `/proc` that was ever opened is a FUSE mount | There the node shows the old start time |
+| `epoll_wait` with a timeout returns `EINTR`, and a relative `FUTEX_WAIT` 0 | The time left cannot be read. `SIGSTOP` does the same to the first, and a futex may always wake early |
+| `sigtimedwait` and `semtimedop` start over, unless their time is up. A socket's own timeout always does | The time left cannot be read |
+| A timed wait that signals without a handler wake nine times in a row while it is being frozen returns `EINTR` | Only a sleeping thread shows what its `restart_syscall` stands for |
+| A POSIX timer on the wall clock counts the sleep even if it was set for an interval | The kernel does not tell how it was set |
+| A changed mapping of a program or library, such as `.data`, is anonymous | userfaultfd cannot serve a file mapping. Those of other files stay as they are, and their changed pages are loaded before the process runs |
+| V8's heap is one very wide mapping, so the virtual size is terabytes. Touching a gap gives `SIGBUS`, not `SIGSEGV`. A gap is not free: `mremap` cannot grow into it in place, and `mmap` passes over a hint there | Thousands of mappings are slow to make. This is not done under `RLIMIT_AS`, `RLIMIT_DATA` or strict overcommit |
+| Two mappings named `tidewell-restore` near `0x4d0000000000` | Threads wait there to be resumed |
+| One more page of that name at `0x4d0100000000`, inaccessible, which forks inherit | The pager tells by it which userfaultfd is a process's |
+| `/proc/PID/mem` cannot read a page that has not come in | Such reads do not wait for the pager |
+| A pending `SIGCONT` has no sender | It is sent again from outside |
+| NUMA policy, I/O priority, `mlockall(MCL_FUTURE)` and the core dump filter are the defaults | They are hints, and are not saved |
+
+A part has about 20 surveys in its first hour if requests keep coming, fewer after that, and none once it has slept. What a program can notice:
+
+- The pause: about half a second for a 1 GB heap, and at most 3 s. A request ends it.
+- As after `SIGSTOP` and `SIGCONT`, `epoll_wait` with a timeout returns `EINTR`, and a signal that only a call's own mask blocks runs its handler.
+- While a thread is blocked in a write, a `MSG_WAITALL` read or `connect`, the survey waits a moment and is then left out.
+- Other calls on a socket with a timeout, `semtimedop` and `sigtimedwait` start their timeout again. All other waits end when they were due.
+- PostgreSQL has one more session for that time, which takes a connection slot and fires login triggers.

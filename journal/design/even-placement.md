@@ -121,3 +121,31 @@ Repair takes first the groups that can spare the fewest votes, then those whose 
 
 - Only a drain puts a stack to sleep or ends its commands. If a stack wakes on the node that it was to leave for another cause, the move waits for its next sleep.
   After ten minutes another replica is dropped instead, or at once if two of the four share a zone or a machine that the rest do not.
+
+## When replicas move, in detail
+
+| State | Cause | If it returns | Stays in the table |
+|---|---|---|---|
+| down | Three missed probes, 3 s apart | It is up again | Until it returns or is retired |
+| retired | A new node has its address, it was drained and stopped, or `drain` named it while down | It is a member again | 7 days, hidden from `nodes` |
+| removed | `tidewell remove` | It sets its data aside, and joins as a new node | Its ID, for ever |
+
+A node that was itself away for over 7 days can bring a retired one back as down. Drain that again.
+
+A stack with no second replica that can run its home's images has no standby, and boots if that home is lost. So keep each platform in at least two zones.
+Nodes that cannot run the others' images take one replica of a stack, the one that has none, and their share of new stacks.
+
+A replica is replaced when its node has been down for `--repair-after` (5 minutes), is retired, is drained or is [short of disk](../../docs/cluster.md#short-disks). Replicas also [move](../design/even-placement.md#the-rule-in-detail) out of a shared machine or zone, and to nodes with a tenth less load.
+No stack is woken for this. A new replica gets its data and its releases' files before it votes. Copies yield to commits, and to wakes at both ends, for which one may [wait 40 s](../design/repair-turns.md) at each. A drain hands the images over too.
+
+- **A wide outage is waited out, for a day.** That is over half of a zone (two nodes at least), or a quarter of the other nodes (four at least). Stacks run on two replicas meanwhile, and
+  the nodes catch up by a diff when they return. `drain` or `remove` those that will not, and they are replaced at once. The directory's shards never wait.
+- **A new replica leaves room for the tenants:** a tenth of the disk, up to 16 GiB, and as much again as the largest volume there holds, up to 8 GiB. A node with less is passed over.
+  In its first day, a node that follows a retired one may fill until it has three quarters of its neighbours' median room. So a new disk of the same size is refilled.
+- A stack moves only while its name's shard has a quorum, since the directory names a new replica before that votes.
+- Only a drain or a short home puts a stack to sleep or ends its commands. Other moves wait for its next sleep, or drop another replica instead. One that a restart cuts short loses its fourth replica some seconds after the node is back.
+- A drain needs three other nodes that are up. It survives a restart. Stop the node when `drain` succeeds, and it leaves the list.
+  Of drains that start together, those that would leave fewer than three nodes fail and are undone.
+- Draining a node that is down retires it, and waits until its replicas are replaced. That fails if a replica has no quorum to be copied from or no node to go to: keep the disk, and run it again later.
+- Verbs take a node's ID in place of its name, and need it if two nodes have one name.
+- A node whose disk is full can still start, be drained and answer `recover`. One whose disk is read-only or fails its writes for a minute stops, if three others are up and can write.

@@ -32,3 +32,25 @@ The directory's shards have no level: [their one new record](../bugs/fixed/earli
 - With `level:"5,optional"` the owner leaves the field out instead, on every replica alike. Use that for whatever the user has not asked for, so that ordinary deploys and sleeps work during an upgrade.
 - A new kind of record, part or volume operation is written only if `Tenure.Level()` is at least `format.Five`. A new rule in `judge` or `Apply` holds only for records whose `Level` is.
 - Copies and diffs of a stack at level 4 must stay readable by `193cba1`.
+
+## Each format, and what follows if it cannot be read
+
+| Data | Version | Since | Defined in `internal/` | If it cannot be read |
+|---|---|---|---|---|
+| Raft log | 4 | `62b2aab3` | `store/group/wal/format.go` | The replica is rebuilt from the others |
+| Ledger records and state | By the stack's level | | `stack/ledger/record.go`, `statefile.go` | The same |
+| A volume's writes in the log | 1 | | `store/volume/batch.go` | The same |
+| A volume's blocks and checkpoint | 2 | `5369cf9` | `store/volume/checkpoint.go`, `cow` | The block is fetched, or the replica rebuilt |
+| Directory shards | 2 with a domain that its stack lists, else 1 | `62b2aab3` | `cluster/directory/store.go`, `guard.go` | The replica is rebuilt |
+| Node identity and member list | 1 | | `cluster/member/identity.go` | See [cluster.md](../../docs/cluster.md#restarts-empty-disks-and-old-disks) |
+| An image's manifest and layers | 2, with packed layers; copies between nodes are still 1 | `62b2aab3` | `engine/image/manifest.go` | The part boots |
+| … its working set | Packed pages; S2 pieces are still read | `5369cf9` | `engine/image/records.go`, `hot_s2.go` | The same, unless a layer or the standby has the page |
+| … its process state | 3 where a reader of 2 would go wrong, else 2 | `193cba1` | `engine/capture/format.go` | The part boots |
+| … its memory layout | 2 with changed file mappings, else 1 | `5369cf9` | `engine/pager/layout.go` | The same |
+| … its descriptors and connections | 1 | | `engine/fdstate/state.go`, `host/link/record.go` | The same |
+| Releases' files | 1; from level 5 they may borrow from others | | `stack/bundle/store.go` | Fetched from another replica. They are checked daily, when they boot or fail to, for a command, and before any enters a persisted folder |
+| The archive | By level, from 5 | `62b2aab3` | `stack/archive/archive.go` | That app is not restored |
+| The audit | 1 | Level 7 | `front/audit/line.go` | A damaged line is passed over, and another node sends it again within two days |
+| Kept programs and libraries | Plain copies, named by digest | | `engine/kept` | The part boots, if the system's file has changed |
+
+Version 1 is that of release 0.1, `8e5cc0a`.

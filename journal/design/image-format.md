@@ -115,3 +115,18 @@ It writes in the order of memory, so pages that saves have scattered rejoin thei
 **Standby copies.** The receiver gets the manifest and asks for the blocks that it lacks. They travel packed, except to a node of an earlier release.
 It keeps its own base and compacts on its own. The app's image is sent last, so a copy that is cut short never wakes the app beside a database that boots.
 When a stack's replicas change, those that have its images see to it that two still do. A copy that fails is made up for within 10 minutes.
+
+## Copies to the standby, and damage
+
+The seal in the stack's log holds a digest of the manifest's content, so an older or foreign image never matches. After a seal, older images are deleted.
+
+A standby fetches only the blocks that it lacks. The app's image is sent last, so a copy that is cut short never wakes the app beside a database that boots. A copy that nobody waits for leaves as much of the disk free as it takes. One that fails is made up for within 10 minutes.
+
+| What is wrong | Found | Result |
+|---|---|---|
+| A file is missing, truncated or from another image, or the manifest is damaged | When the image is opened | Cold start |
+| A block in a hot file | When it is read | It comes from a layer or the standby copy, and the next sleep writes a new base |
+| A block in a layer | When it is read | It is fetched from the standby copy and mended |
+| A block of which no good copy comes within 3 s | When the part needs that page, which for the working set is at the wake | The part is killed before it sees the page, and boots. A request that it was serving fails |
+
+Blocks are checked as they are read. A whole load that cannot get one starts over with paging, so damage to a page that is never touched costs no boot.

@@ -138,3 +138,30 @@ On SIGTERM a node:
 
 Commands, deploys, backups and restores get 30 s, or half of `--shutdown-grace` (80 s) if that is less, and then fail. The same holds in a drain and in `prepare-reboot`.
 Requests get less time if the saves would otherwise have under an eighth of the grace. A failed save is tried again. A stack that is not saved when the grace ends is killed, and boots elsewhere.
+
+## What keeps a stack awake, and what follows a crash
+
+A stack sleeps when it has had no request for its idle time and is not at work. To find that out, the node watches it from outside
+for 0.8 s. `tidewell status` shows the reason while one of these holds:
+
+| Puts sleep off | Does not |
+|---|---|
+| An open request, stream or tunnel | Pooled connections, `LISTEN`, subscriptions, `BLPOP` |
+| A running statement or an open transaction | A worker that polls the database or the cache |
+| Database writes in most of the time watched | An occasional heartbeat row |
+| A part that uses 10% of a CPU or more, or a quarter of a low `--cpus` | Timers, and a child process that only waits |
+| An outbound connection that is being made, carried data in the last 2 s, or is still being sent or read | An idle outbound connection, and its keepalives |
+| An outbound request that has been unanswered for under 60 s | Vacuum and checkpoints |
+| A deploy or a one-off command | An idle worker of [a queue that the node reads](../../docs/sleep.md#jobs) |
+| A [job](../../docs/sleep.md#jobs) in hand or due in a moment, or a [hold](../../docs/sleep.md#holding-sleep-off-and-asking-for-a-wake) | |
+| [Timed work that the node cannot foresee](../../docs/sleep.md#timed-work) | |
+
+Keepalives, and retries at a server that is down, can [delay sleep](../design/outbound.md#acknowledgements-and-keepalives) by up to two minutes. Long polling of an outside service looks like waiting for an answer, so it keeps a stack awake. Bare timers do not run during a sleep: use a
+
+A part that exits is booted again by the next request or connection. Its old connections are reset; new ones wait for the boot instead of
+being refused. An app with workers or [timed work](../../docs/sleep.md#timed-work) boots again by itself, at most once in 10 s. `tidewell status` and the log say how it ended.
+An app that fails to boot twice in a row is tried again after a pause, which doubles from 1 s to 30 s; a deploy or a `run` ends the pause.
+
+So that no job is lost, the workers of a server that has exited get [their time to stop](../../docs/deploying.md#stopping): 35 s, or up to 10 minutes for a Sidekiq with a longer timeout. The next server boots beside them, unless the app has files in `/data`
+and no `--overlap`, or a port that both would need. **Then the boot waits for the running jobs, and requests get a 503 meanwhile.**
+While the workers of two crashed versions are still at it, a new server runs without its own. If the server itself starts Sidekiq, the boot waits while three are. Each such version has its own memory limit.

@@ -81,7 +81,7 @@ until they agree. With an empty list it has no timer.
 | Entries | The most advanced replica leads and sends them, a diff or a copy |
 | The group's creation | It fetches a copy |
 | Its own replacement | It deletes its replica once a quorum of the new voters knows of the change, and one of them is whole |
-| A rollback of another's disk | Logs list their last 256 leaders, and messages name the latest. A replica whose list differs is [set aside](../../docs/cluster.md#forked-histories), never patched or deleted. |
+| A rollback of another's disk | Logs list their last 256 leaders, and messages name the latest. A replica whose list differs is [set aside](../../docs/recovery.md#forked-histories), never patched or deleted. |
 | The group's destruction | It deletes its replica. An empty `ID@destroyed.DAY` file stays on each member, until its first start after 30 days. |
 
 A replica is replaced through a learner and joint consensus. Groups of one or two voters work, and grow the same way.
@@ -96,3 +96,25 @@ A replica is replaced through a learner and joint consensus. Groups of one or tw
 | `Confirm` (the gate) | 1 | 0 | Up to four rounds are in flight, and callers share them. It does not wait for this leader's own records to be applied. |
 
  A leader that has rested resumes its term, unless it has restarted or another has led since.
+
+## Limits of a group
+
+A quorum commits without its slowest member, and a takeover may have to wait until that member has caught up.
+So the leader slows an import to a slow voter's pace, down to 16 MiB/s, and goes on without a stopped one after 3 s. A voter that returns [fetches only the blocks that have changed](../design/catching-up.md#the-rules-as-built).
+
+`tidewell status` lists under `behind` the voters that lack much of the log or are not heard from. Such a voter is the last choice for the standby.
+A home that is shutting down serves on, for up to 30 s, while one is catching up.
+
+Damage is found when a block is read or copied, and is [mended from the other replicas](../design/volume.md#points-damage-and-unmounting). Each node also reads each of its replicas in full once a week, without waking the stack.
+If the last whole replica cannot read one of its points, that point is dropped when a copy is needed, and the node's log names it.
+
+A process named `tidewell-volume-helper` syncs files before a sleep, and removes a killed node's mounts.
+
+- With the logs of two replicas of three damaged, or one damaged and one node gone, the group refuses all work until it is [recovered](../../docs/recovery.md#losing-a-quorum-for-good). So does a group
+  whose only voter has a damaged log, and a group of two that loses a log at the moment its third voter is promoted.
+- After a reboot a replica cannot tell its log from an older one, so it [waits for the other two](../../docs/cluster.md#after-a-reboot), unless its node stopped in good order or one of them has lost its vote.
+- A stack leaves a disk that hangs on reads, [with exceptions](../../docs/guarantees.md#what-is-not-always-kept). Stop that node.
+- A replica that moves away leaves a small `ID@removed` file for good: it keeps a late creation from bringing back an empty voter.
+- A replaced replica that stays cut off for over a day, or while all who know of the change restart, keeps its files until its
+  node restarts or it is asked to lead. It also keeps them if every member that it knows of is gone for good.
+- A record holds at most 8 MiB, and a group has at most 9 voters.

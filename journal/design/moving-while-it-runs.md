@@ -65,3 +65,16 @@ Where the other node can take no draft, it is a plain sleep as before.
 
 A seeded program flips bits, undoes them, has the kernel write, discards, moves and maps memory, and forks, also while it is drafted. One freeze is then saved with and without the draft, and every page must agree, at home and on the standby.
 It goes on from the standby's copy, paged or whole. 40 seeds pass. Without the comparison the test fails at once.
+
+## What requests wait for
+
+Before a stop, a drain or a move, the node stores the changed pages as a **draft** and sends that to the standby, while the stack serves. It repeats this with what has changed meanwhile, for as long as that shrinks.
+Then it holds the requests and saves the rest. The save compares each page with the draft's by a keyed hash, so a stale draft costs only time.
+
+| A heap of 1 GB, of which | Longest wait in a node's stop |
+|---|---|
+| All has changed since its last image | 0.36 to 0.46 s |
+| 256 MB have | 0.16 to 0.39 s, and once 0.93 s |
+
+Those are seven runs with 10 requests a second, and three nodes on three cores and one disk of a busy machine. Another, beside a full test suite on the same cores, gave 13 s and 2.7 s. What a program rewrites all the time is saved while requests wait.
+A disk without room for three times the stack's memory gets no draft. A draft has no process state and no seal names it, so it cannot run. What a crash or a move leaves of one is removed within 15 minutes.

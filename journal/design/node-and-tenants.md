@@ -66,3 +66,22 @@ The host was not quiet: it stole 0.9 s of each small storm, against next to none
 Building its background processes after the answer was not tried.
 
 By reading, an app waits only for a server that its image has a connection to, or for one that it has used and that must boot. Both are needed: a pool must not meet a dead connection, nor a client a recovery.
+
+## What a node's folder holds
+
+| In `--dir` | Holds | If it is lost |
+|---|---|---|
+| `groups/` | The node's identity, and its replicas: logs and volumes | The node rejoins as a new one, and repair refills it |
+| `images/` | Sleeping stacks' processes, and standby copies | Those stacks boot, with an empty cache unless it is durable |
+| `releases/`, `kept/` | Apps' files, and the programs and libraries that images map | Fetched from other replicas |
+| `digests` | Those of large programs and mapped files | The files are read again |
+| `builds/`, `runtimes/`, `prepared/`, `stock` | Caches of builds, and an empty database that new ones [share](volume.md#shared-blocks) | Made again, the database after a restart |
+| `certificates/` | Copies of issued certificates, with their keys | Made again |
+| `mounts/`, `empty/`, `gossip`, `reserve` | Mount points, the last known list of nodes, and 8 MiB of room for a full disk | Made again, at the latest after a restart |
+| `devices/` | The device numbers of sleeping apps' read-only folders | Those apps [see new ones](../../docs/capture.md#what-a-program-can-notice) once |
+| `uptime` | When the node was down, or its clock jumped | A lone node trusts its clock at its next start |
+| `trials/` | The throwaway databases of backups that are being taken | Those backups fail |
+| `key`, `token` | The cluster key and the API token, unless `--key-file` and `--token-file` name others | Copy the key from another node; the token follows from it |
+| `lock`, `in-use` | A link that names the folder's format, and the lock. An earlier release exits here, saying that `lock` does not exist. | Made again |
+| `audit/` | Its copies of [the audit](../../docs/accounts.md#audit) | Other nodes give it theirs |
+| `logs/` | Apps' output and requests | Those lines are gone |

@@ -31,3 +31,24 @@ Two tests cut a node's power while another was dead, and expected service. They 
 ## Tests
 
 `TestOldDisks` and `TestForks` passed 3,000 seeds each. A power loss in the simulation now takes the marks, in every scenario.
+
+## What a node checks at its start, in detail
+
+A node's ID lives in `DIR/groups/.identity`, with a counter that its [neighbours](membership.md) remember. The counter rises at each start, and every second while the node's logs grow (up to 15 s on a swamped disk).
+
+The counter can miss a snapshot, so each replica also checks its own log. The node marks how far each log has come in `/dev/shm/tidewell-marks`, which lasts until the machine reboots.
+A replica whose log is short of its mark, or has none, neither votes nor serves until the stack's other two nodes have said how far they are. It then catches up. A shard of five or seven needs a quorum of the others.
+If one of them is removed, it also waits for the directory, and for the nodes that this names.
+
+So a plain restart needs one other node of three, and a reboot needs both, unless one has [lost its vote](../design/reboot-beside-dead-node.md). A node that is listed as down loses it:
+
+- **At the orderly stop of another** of the stack's nodes, if it has been listed so for 12 s, the third is up and no new replica is being copied. The stop tries for up to 20 s.
+- **After `--demote-after` (5 minutes),** wherever it is not replaced, as in a cluster of three or a zone's outage.
+
+It gets its votes back soon after it returns. Until then its stacks need both other nodes. If one of those dies, `remove` it: nothing is lost, and `recover` is needed only if it died during the change of votes, or for [a damaged log](../bugs/open/pair-with-damaged-log.md).
+
+Otherwise, while one of the two is down, the stack answers 503, and `status` names that node. Start it, or give it up with `tidewell remove`.
+That loses nothing unless a disk really was put back. If the marks prove that, `status` says so, and the stack also needs `recover`. A node that returns empty is waited for too, under its old ID, since its disk may only be unmounted. Reboot with [`roll`](../../docs/operating.md#upgrades-and-restarts), which waits for redundancy.
+
+A node whose machine has stood still for over 30 s, by the times since boot of most peers that can tell, drops its marks and exits, to be started again. While one says so and the others are silent, it forms no quorum with that one.
+**A rollback can still go unseen** if a snapshot brings back the machine's memory, marks and all, and [its clock does not show that](../bugs/fixed/resumed-snapshot-forks.md). Do not resume a node from one: start it empty.

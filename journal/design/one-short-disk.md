@@ -91,3 +91,18 @@ The run also showed a warning for each call to a paused replica, 80 a second. Th
 - One release can take an outvoted disk down to 32 MiB, if it had over 256 MiB when the files began to arrive.
 - A replica that can never fit tries a whole copy about once a minute.
 - A save that does not fit takes the last byte of the disk for a moment, in which another replica's write can fail.
+
+## Each case of a short node
+
+If the app's other two nodes are up and have 256 MiB more free, the short one counts as a faulty replica. Writes, points and deploys go by the other two.
+
+| The short node | What happens |
+|---|---|
+| Any replica | After 30 s it moves, if a node has ample room. Above 256 MiB free it moves only where its zone and machine stay as separate. |
+| A follower with under 256 MiB | It is left behind in each app that has written a third as much as is still free, and `status` lists it as `behind`. It catches up when it has room. If two tries to catch up fail, usually a minute apart, and both others are whole, it gives up its old copy to make room for a new one. If that does not fit either, the others replace it as a lost one. |
+| The home of a sleeping app | Another replica becomes the home, within about 30 s. |
+| The home of an awake app | It hands the app over as in a drain, once it has less free than half the app's data and 256 MiB, unless room returns first. If its images do not fit, it stays until its writes are about to be refused, at 96 to 160 MiB free. Then it stops cleanly, and boots on the other node. If a volatile cache's keys do not fit either, it boots where it is, with them, and [its writes can be refused](../bugs/open/short-home-keeps-app.md). |
+| Under 32 MiB | The disk has failed. A follower stops at its first failed write, and an awake app leaves such a home as after a crash. |
+
+Every confirmed write is still on two disks. But an app that has left a follower behind has no replica to spare: if a second node fails, the app waits until that one returns or the short one has room to catch up.
+With two short disks, one beside a node that is down, or a single node, [writes are refused](../../docs/volume.md#when-it-is-full) in time.

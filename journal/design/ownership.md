@@ -112,3 +112,12 @@ Any message ends a home's silence, and only the first requests wait for it. The 
 
 A claim can commit after its node has stopped waiting for it, and so spend images that have not run. That node then **withdraws** it: it tells the other replicas
 that it will never act on it. Whoever claims next may run those images, and the log accepts only one such record. A withdrawal lives in memory; losing it costs a boot.
+
+## How long a silent home is waited for
+
+The more a needless takeover would cost, the longer a replica waits for a silent home: 100 ms if a standby has the images, and a second or more if the stack would have to boot.
+One that has lately stalled and answered gets up to 3 s. A home that alone has the images gets 3 s, and until 5 s after the replica's own start.
+A takeover that would boot needs the third replica to have tried the home too.
+A home that is merely slow [gives way by itself](../../docs/images.md#pacing).
+
+A node that gives up on a claim [withdraws it](../design/ownership.md#silence-and-withdrawn-claims), so that the next owner may still run the images.

@@ -171,3 +171,23 @@ So 64 waiting requests now load the rest after 256 faults, if no other stack nee
 |---|---|---|---|
 | `9d4aa86` | 15 (0 to 27) | 1,479 (0 to 3,264) | 2 |
 | With the rule | 905 (4 to 1,898) | 3,655 (2,275 to 4,907) | 0 |
+
+## The rules as built
+
+A node keeps little work in progress, so that what has begun ends soon, and queues the rest where it can be ordered.
+
+**Who goes first.** The log and the volumes' reads never queue. Page faults have a queue of their own. While one stack faults, the others' bulk keeps to one large read at a time, and an awake stack's stream pauses for a wake.
+Saves, copies, repair and the freeing of deleted files [come last](../design/bulk-beside-wakes.md), with a tenth of the time, and flush the disk's cache every 8 MB. A cluster's nodes on one disk make way for each other, through `/dev/shm/tidewell-disks`.
+One stack for each core is rebuilt or booted at a time.
+
+**Who gets in.** A request that has reached its app can no longer be refused, so the node decides at the door. It lets a request or a wake in if the disk can finish
+what is inside within half a second, and holds it otherwise. It answers 503 only when the hold has left no time for a heavy request: after 1 s on a disk that is slow and full, or 2 s for a wake, and otherwise after 3 s or more.
+Apps that work from memory are never held, nor are the first eight requests of a wake that was let in.
+
+**When a stack moves.** A home gives way once waiting for it has cost as much as [the move would](../design/scheduling.md#what-each-move-costs), if another replica is clearly quicker. [Guarantees](../../docs/guarantees.md#which-faults) lists the cases.
+A virtual machine whose host [keeps its processors waiting](../design/choosing-a-node.md) offers its wakes to their standbys, and the boots of a takeover to the other survivor. It does not blame its disk for those waits.
+A node that is only short of processor time keeps its awake stacks and finishes its hand-overs, since a boot would add to the load. One that sends nothing for 1.5 s counts as paused, and loses them.
+
+**Memory and space.** With under 10% of memory free, on the machine or in the node's cgroup, the idlest stacks are put to sleep. Each wake is promised what the stack's last one took, or half of its memory after a boot.
+One that does not fit, or meets a full disk, is offered to its standby. Else it waits up to 3.5 s for other wakes to end and idle stacks to sleep, and is then refused.
+Stacks that fault in more than is left take turns, for up to 12 s. If memory runs out all the same, the kernel kills the largest tenant, never the node.

@@ -71,3 +71,24 @@ Under QEMU's emulation, with Debian's cloud kernels:
 | `clearcpuid=rdtscp`, with which the kernel patches its vDSO otherwise | Woke over a bridge |
 | 6.12.100, 6.12.124, 6.18.15 and 7.3.11 in turn, with one disk | Woke on each with their memory, rows, keys and the right time |
 | Then Haswell with MPX on 7.3.11 | Booted. `status` said "it was saved on a CPU whose XSAVE area has 832 bytes, and this one's has 1088" |
+
+## The rule in detail
+
+An image runs on a node whose kernel and processor, its **platform**, compare like this with those that it was saved on. Otherwise its part boots.
+
+| | Must be |
+|---|---|
+| The kernel's series, such as 6.12 | The same or later. Its build does not count |
+| The vDSO | Any that has the same functions. On another, a part boots if one of its threads was saved in the middle of one |
+| The processor's vendor and XSAVE area | The same. AVX-512 and AMX, among others, enlarge that area |
+| Its features | The same or more, apart from those that only a kernel uses |
+
+This saves the stacks whose home it is, with their caches' keys beside their images, and so do its later sleeps and the node's stop. Requests wait for such a save. A stack wakes if the node comes back able to run its images.
+If not, it boots with its keys, and `status` says why. Without this step such a stack wakes on a standby that can run it, and once none is left it boots, with an empty cache unless that is durable.
+
+An app that boots so has had no stop signal. If you know that the images will not run, as on another processor, give `--stop`: stacks are then stopped cleanly, and keep only their keys.
+So is a stack with unlogged tables, and one with a replica below format level 7.
+
+A stack that a reboot or a crash has left without an image is booted and put to sleep within a few minutes, so that no visitor waits for that. If its home stays down, that comes after five more.
+
+If a cache could not be kept, or the other replicas' Redis is too old to load it, the verb names the app and fails.

@@ -67,3 +67,29 @@ The checker keeps each state as the stretches of time whose writes it holds. Aft
 The goals are 100 ms, and 3 s plus the boot. The 2 GB case did not end in the time that it had, and wakes have not been timed with and without points. Both need a quiet machine.
 
 A history's room is checked every 2 s while the app writes, and every 10 minutes while it sleeps.
+
+## When points go early
+
+The period is 7 days, or what `deploy --history 30d` says, and a point's age counts from when the next one was made, by most replicas' clocks. With one replica, only the time counts for which its node has run. So an app that has slept for a year can still undo today's write.
+A sleeping app drops its old points within a day more. Deleted rows and old secrets stay on disk until then; `--history none` drops every point at the next sleep.
+With an archive, such an app keeps its latest point for the upload, and the one uploaded before it for up to a day.
+
+Points can go sooner for lack of room. The disk that counts is the replicas' fullest, unless the other two have 256 MiB more free. So [one short disk](../../docs/cluster.md#short-disks) drops no point, even while another node is down.
+
+| When | What goes |
+|---|---|
+| They hold more old data and releases than the largest `--disk` in their time, not counting rewinds' points, those of the last two restores, and those of earlier restores until they fill another `--disk` | Automatic points, then marks, the oldest first |
+| There are over 200 points, or they name over 20 releases besides the last 10 | Automatic points but the latest, then the oldest of the rest, which the verb that crowds them out names |
+| Most replicas' nodes [take no new replica](../../docs/cluster.md#repair-drain-and-rebalancing), or the disk has less free than twice the app's data and 512 MiB | The oldest automatic points, down to 64 MiB |
+| The disk has less than half of that free | All automatic points but the two or three that the archive needs, and `mark` and `rewind` are refused |
+| It is within 32 MiB of [refusing overwrites](../../docs/volume.md#when-it-is-full): 96 to 288 MiB are free | Those too. With an archive, a sleep still makes one that lasts until the next wake, while 32 MiB are free |
+
+All points are automatic but marks, `before restore`, which counts as one, and the two of a rewind. **No shortage of a disk drops those:** [writes are refused](../../docs/volume.md#when-it-is-full) instead.
+To give their room back, deploy with a shorter `--history`, or with `none`.
+
+2. The present becomes a point. The verb prints how to go back to it, and no lack of room drops it. A rewind is refused while the ways back from earlier ones, other than its target, hold more than `--disk`, not counting the cache.
+
+A fork begins on its parent's nodes and [shares its blocks](volume.md#shared-blocks). It may be up to eight forks away from a deployed app.
+So it takes [little time and disk](../design/forks-of-apps.md#measured), though from an earlier point its recovery may write up to 128 MiB on each node.
+It is refused unless each node has room for its database and 256 MiB more.
+After a failure it is whole or has no release, and the verb can be repeated. Within an hour that finishes a whole one, or names the `--at` that does if the parent has changed. One that fails to boot stays.

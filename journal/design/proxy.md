@@ -153,3 +153,21 @@ other than 204 and 304, and no proxy in front: no `--trusted-proxy`, `Via`, `For
 
 A request with a body carries `Connection: close` if it is at most 4 KiB with its header, except a `POST`, `PUT` or `PATCH` of over 1 KiB. An app that answers any other with a body
 must read it or close the connection.
+
+## Bounds on connections and open requests
+
+| What | Limit | Past it |
+|---|---|---|
+| Request header | 64 KiB | `431` |
+| Time to send the header, or a body of up to 32 KiB | 30 s | Closed, or `400` |
+| Request body | None | |
+| Pause in a body once its response has ended | 30 s | Closed, and the app's connection is reset |
+| Requests at once on an HTTP/2 connection | 250, each with a window of 256 KiB of its own | The client waits |
+| Response header | 1 MiB | `502` |
+| Trailer, in HTTP/1.1 | 4 KiB | The message is cut |
+| Requests waiting for a wake or a connection, on one node | 10,000, and 1,000 for one app | `503` if there is still no room 0.5 s later; at once if 10,000 more wait for that |
+| Connections being opened to one app, or from one node to another | 16 | Requests wait for the next that is opened or comes free. Between nodes, apps with few requests go first. |
+| Open requests on one node | 8,192 for each GiB of its memory, and at most a third of its limit on open files, which is 349,000 with the packaged unit. An HTTP/2 upload of over 32 KiB counts as five. One app may take four fifths of the room that the others leave. The same holds for the ports towards its home. | `503`, as for waiting ones |
+| Wait for a wake and a connection | 4.5 s from when the request, with a body of up to 32 KiB, reached the machine; down to half on a node that keeps waiting for a processor | `503` |
+| Idle client connections on one node | About two for each open request that there is still room for | The app with most of them loses its oldest |
+| Idle client connection | 2 minutes | Closed, once a slow client has taken the rest of its responses |

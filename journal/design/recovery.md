@@ -48,3 +48,16 @@ images taken out, 5 of 100 fail. The census and the directory's update are not s
 | Drains stalled after a slow disk (3 of 9, in a chaos run) | Not proved for those runs. In a scripted test, a draining node that held the copy of an abandoned move waited 10 minutes for its removal. | Such a copy is dropped at once |
 
 **Left open.** A shard with no copy left could be refilled from the stacks, whose IDs hold their names; so could a name that a recovered shard lacks.
+
+## What `recover` waits for, in detail
+
+`recover` refuses a group while a node that its survivor or the directory names is silent and not removed. The refusal gives their IDs. Other nodes may be down, unless a move to one could have gone unrecorded:
+a shard waits for the 32 nodes nearest to it, and an app of a recovered shard for all. It then goes on from the
+newest whole copy, with all that is in its log, and returns once a second node has a copy too. Until then the stack accepts nothing. Repair adds the third.
+
+| Recovered | May be lost | Also |
+|---|---|---|
+| An app | Its last writes and releases: all that the survivor had not received | It boots with an empty cache. A scheduled call can be repeated. If the survivor lacks the release's files, deploy again. |
+| A shard, listed as `directory/N` | The last changes to a 64th of the names, domains, accounts, tokens and certificates | An account's apps stay its own, but check its ceilings. All the shard's tokens are revoked, as any of them may have been; the survivor's log names them. `recover` gives an app that has lost its name that name back, and `--list` shows any that still lack theirs. Unless it is an account's, such an app needs new limited tokens, as does one that you deploy later for a token that is older than the recovery. If another app has the name by then, neither is deleted: destroy that one, and recover again. |
+
+- **With no copy left** an app comes back from [the archive](../../docs/archive.md) by `restore-cluster`, once its nodes are removed; do not destroy it first. Without an archive it needs `destroy --lost` and its backup. `recover` makes a shard again, empty, if most nodes answer, and its apps get their names back. Add its domains again.

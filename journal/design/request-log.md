@@ -23,3 +23,12 @@ between letters and digits, or from small letters to capitals. That catches over
 
 **The drain** is off by default, since it needs a receiver. It has one queue in memory, and drops the newest lines when that is full. An app may take only half of what the others leave, so one that floods it costs the others nothing.
 A queue on disk would outlast a restart, but a receiver that is away for a day would then fill the disk that holds the data.
+
+## What a line holds, in detail
+
+- The time runs from the request's arrival to the response's end, or for a WebSocket or event stream to its header. The line appears at the end.
+- A status that is not the app's has [its outcome](../../docs/proxy.md#outcomes) in brackets. 499 means that the client left first. The platform's answers to a monitor of a sleeping app get no line.
+- A line has no query string, client address or header but `Host` and `User-Agent`. A step of the path that looks random is cut to four characters, as in `/reset/9f86***`. A short or readable secret in a path still shows.
+- Bytes that are not printable ASCII are written as in a URL. Paths are cut at 256 bytes, and user agents at 200. In CSV, an apostrophe comes before whatever a spreadsheet would run.
+- Each node keeps an app's last 4 to 8 MiB, or 20,000 to 40,000 lines, and takes about 3,500 a second. Beyond that it keeps failures, wakes and slow requests, and counts the others.
+- The lines are not replicated: a crash loses the last second's, and a lost disk its own. A [drain](../../docs/usage.md#sending-logs-on) keeps more.

@@ -85,3 +85,11 @@ An HTTP/1 client may shut down its sending side after a request, and still gets 
 | An upgrade has a body of over 32 KiB or of unknown length | The app gets the request without `Upgrade` |
 
 A partial response must never look whole. For that reason, an app's closing of a body counts as a failure while it is being stopped, or after its main process has crashed or any has been killed for memory. The same goes for an upgraded connection, except within [the time to stop](../../docs/deploying.md#stopping).
+
+## When a home counts as lost
+
+What is no valid HTTP, such as a request without a `Host`, gets a plain `400`, and a header over 64 KiB a plain `431`. Neither reaches the app. A chunked body that turns out malformed after forwarding has begun gets `502`.
+
+A dead home is noticed at once, and a silent one after 3 s, or 15 s while its responses still arrive. A home that cannot reach the other replicas answers its open requests with `502` within 5 s.
+There is no time limit on an app that is slow to answer. But a stack counts as hung after 35 s of commits that take over 0.5 s each and move under 200 KB a second, or while one of its threads has hung in the kernel for a minute, as on a failing disk.
+For a thread of the app 30 s will do, if `/data` commits nothing. A request that has then stood still for 30 s gets `502`, or is cut if its answer has begun. Event streams and upgraded connections stay.

@@ -34,3 +34,35 @@ The first row is still there, as what happens when the pool runs dry (`--sandbox
 
 The seccomp library lets calls of another architecture through under an allowing default, and loses the call's number after it has compared an argument. We found both by
 reading its assembler. The filter checks the architecture itself, and chains one small program for each rule.
+
+## What apps see of the node, in detail
+
+| Layer | What it does |
+|---|---|
+| User | Each stack has a uid of its own above 2³⁰, derived from its identity. If another running stack on the node has the same, it gets the next free one until it sleeps. It has no capabilities, and `no_new_privs` disables setuid programs. |
+| Processes | Each part has its own pid, IPC, mount and UTS namespaces. It sees no other process but its pid 1, a stub that belongs to root. |
+| Files | The root is read-only and holds what [apps](../../docs/apps.md#files) lists. The app cannot see PostgreSQL's files. `/dev` has six harmless devices. |
+| Network | Each stack has a network namespace with no device but loopback, so no packet leaves it. |
+| System calls | A seccomp filter; see below. |
+| Resources | Cgroups for memory, CPU and processes, a quota on each volume, and a bounded log. A limited token has [a ceiling](../../docs/accounts.md#tokens-without-an-account). A build's folder is measured each second and at its end, and a build is killed before it takes half of the disk's free room. |
+
+A sandbox serves one stack once. Restored processes get the same uid, filter and limits as booted ones.
+
+| Place | Shown |
+|---|---|
+| `/usr`, `/bin`, `/sbin`, `/lib` | All |
+| `/etc` | TLS roots, the time zone, fonts, and the settings of runtimes and libraries: [the list](../../internal/host/sandbox/etc_copy.go) |
+| `/opt` | Each folder with a program that is linked into a `bin` or `sbin` of `/usr` or `/usr/local` or has been since the node started |
+| `tidewell node --share PATH` | That folder, file or socket. A socket works only if it is named itself. A replaced socket, or a path that was away at the wake, shows within 10 s, and a replaced file after the next sleep. A link on the way is shown too; outside `/opt` its target is shared as of the node's start |
+
+Each stack sees these, and any release that it shares with another, through overlays, so that its file locks cannot block another stack. `/sys`, a file that is shared by itself, and a folder on a file system such as FAT, get no overlay.
+
+[Equal packages](../../docs/builds.md#limits-and-caches) of different apps are one file on the disk. An app gets that file only in place of its own equal one, read-only and with its own inode and times, and `FIEMAP` is refused.
+By timing reads, or watching the disk's free room, a tenant may still guess that someone on the node has a package file that it has too, and `/proc/self/smaps` tells it for certain while both have the file mapped. So nothing outside the folders of packages is shared.
+
+The node makes its cgroups beneath its own, under version 1 or 2. Under version 2 it first moves that cgroup's processes into a child named `members`, since the kernel allows none beside limited children.
+Under systemd, give it `Delegate=yes`. Otherwise it may lack the `cpu` controller, and then warns, gives no fair shares, and refuses apps with a CPU quota.
+
+The node serves page faults on real-time threads, within a [budget](../../docs/images.md#waking). Where its cgroup allows none, it warns and uses ordinary ones.
+
+An app sees its own cgroup, read-only. Under version 1 it also sees the node's for `cpuset`, without which a JVM reads no limit.

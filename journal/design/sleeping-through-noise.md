@@ -62,3 +62,16 @@ In a model of a process that gets 1,000 wakes of noise, the visitor's pages all 
 | Manifests as changes to the last | A new format on the wake's path. It is the next thing to try |
 
 **Wrong guess.** The scenario first reported negative CPU: it took the driver's time off a meter that had left it out already.
+
+## The rules in detail
+
+| A request | Is |
+|---|---|
+| With `Cookie`, `Authorization`, `X-Api-Key`, `Origin`, `Upgrade` or `Sec-Fetch-Dest`, or answered with 202, a stream or not at all | A visitor's, whatever else holds |
+| A `GET` or `HEAD` from a known crawler or scanner, from a known monitor if it has no query, or for a path such as `/.env`: [the lists](../../internal/stack/noise/noise.go) | Noise |
+| A `GET /` that claims to be a browser's, and has no `Accept-Language` | Noise |
+| A `GET` or `HEAD` without `Referer`, or a `POST` to such a path, that gets 404 or 410 | Noise |
+| Any other | A visitor's |
+
+If the app is then found at work, it gets its whole idle time. Work that only waits on a timer goes on at the next wake: answer 202, or [hold sleep off](../../docs/sleep.md#holding-sleep-off-and-asking-for-a-wake). An app that has just booted rests for a minute first.
+After two sleeps of under 20 s in a row, it stays awake until the noise pauses for that long. Noise is no use of the app in `ls`, and changes neither what a visitor's wake reads nor which of [its points](../../docs/history.md#which-points-there-are) are kept.

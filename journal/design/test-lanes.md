@@ -54,3 +54,15 @@ The first compiled much that the second found in the cache. No test was lost: of
 `make test-quick` no longer passes `-count=1`, and leaves out `TestAnExactBuild`, which compiles Go's runtime anew. On four cores the simulation then takes 37 s, and a second run of it and `cluster` comes from the cache.
 The slowest package is `cluster`: 173 s with one cluster at a time, and 84 s in an earlier run on 32 cores, where it has two. So on a smaller machine a change beneath it still takes over two minutes.
 Go does not see what a test builds by itself, so `lab/fleet` can pass from the cache after a change to the node. `make test` uses no cached result.
+
+## The lanes as built
+
+`make test` compiles everything first. With 30 cores or more it then runs three lanes side by side, each pinned to its own cores. With fewer, down to two, the packages take turns.
+
+| Lane | Packages | Cores of 32 | Time |
+|---|---|---|---|
+| `units` | `cmd` and `internal`, under the race detector, three at once | 12 | 10.2 min |
+| `steady` | `test/chaos`, `known`, `bench` and `compat`, which need cores to spare | 8 | 7.5 min |
+| `clusters` | Every other package under `test/` | 12 | 12.4 min |
+
+The times are of one `.ci/run`, which took 14 minutes in all, in a fresh clone with Go's cache filled.

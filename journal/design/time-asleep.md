@@ -125,3 +125,32 @@ Leaving out the JVM's compilers and periodic thread (`0f09612`) gave a median of
 - **Redis** counts. Its next tick would close idle clients in any case, and it is better that the app hears of that before the request.
 - **Node's shim** still corrects `performance.timeOrigin`, which falls behind beside a JVM and on a node of an earlier release.
 - **A timerfd or POSIX timer** on the monotonic clock reports one tick for the whole sleep.
+
+## What each runtime sees, in detail
+
+| Subject | After a wake |
+|---|---|
+| CPU clocks and `getrusage` | Start from zero: Linux can neither set nor shift them. CPU timers keep their time left, and Node's `process.cpuUsage()` goes on from its last reading, unless its process lacks the app's `NODE_OPTIONS` and was not started as `node` by Node's `spawn`, `fork`, `exec` or `execFile`. |
+| Forked workers | Those of a [paged](../../docs/images.md#waking) part [no longer share unchanged pages](../../docs/apps.md#limits). |
+
+The first request waits until all the app's threads wait again, and its servers are not at work. A timer that waits for a lock or for a server outside is not waited for.
+A process that computes for 200 ms is not waited for any longer, and none is after 2 s.
+
+| Program | After a sleep |
+|---|---|
+| The JVM | `JAVA_TOOL_OPTIONS` gains `-agentpath:/.tidewell-jvm.so`, with which an executor's `scheduleAtFixedRate` skips its missed runs once it is 73 minutes behind. An app whose commands or variables ask for an archive of classes gets no agent. If a JVM lacks it, the monotonic clock of the whole app counts at most an hour of each sleep |
+| Erlang | `timer:send_interval` makes up for every tick. `ERL_AFLAGS` gains `+c false`, which ties its clocks to the wall clock |
+| A loop that adds a period to its last deadline | Makes up for every tick, as after `SIGSTOP` |
+| A program that counts its ticks | Sees one. uvicorn renews its `Date` at every tenth, so [the proxy does](../../docs/proxy.md#headers) meanwhile |
+| Go | Its collection every two minutes counts only time awake: the node moves on the runtime's note of the last one, and leaves a minute after each wake |
+| Node | `NODE_OPTIONS` gains `--require /.tidewell.cjs`, which puts V8's collection of an idle heap off until 8 s after the wake |
+| Puma | `RUBYOPT` gains `-r/.tidewell.rb`, so that the master forgives its workers the time slept |
+| A timeout on a call that was out, such as `BRPOP` | Can fire before the answer is read, as after `SIGSTOP` |
+| `sigtimedwait`, `semtimedop` | End at the wake if their time is up, and otherwise start over |
+| `poll`, `usleep` | End when due, counted from when their thread last ran. So a `poll` that was woken in vain, as by an event that another thread took, ends late by what it had waited until then |
+| Pools | Close the connections that have become too old, and open new ones |
+| PostgreSQL | Its timers skip the sleep, so `idle_session_timeout` goes on from where it was |
+| Redis | If you set `timeout`, it closes no idle connection until that long after the wake. Meanwhile the setting reads 10^9 higher |
+
+A start script that sets one of those variables must keep the old value. Node's permission model refuses to read that file, so it is left out where the flag is in a `Procfile` line or your own `NODE_OPTIONS`.
+If a script has the flag, or a packed Node takes no `--require`, begin the line with `NODE_OPTIONS=`.

@@ -223,3 +223,35 @@ To bound PostgreSQL's own recovery, the node asks it for a `CHECKPOINT` once it 
 
 Each node that has mounted a volume keeps one `tidewell-volume-helper`. It syncs dirty files before a sleep and reads ahead at a
 wake. When the node is killed, it aborts and removes the node's mounts, so nothing is left in state D.
+
+## The room of a full volume, and shared blocks
+
+| What | Beyond the limit |
+|---|---|
+| `write`, `fallocate`, a new name | `ENOSPC` or a short write, at once. What a call accepted is kept, and what it refused cannot be read once it has returned. |
+| A store into a hole of a shared mapping | Nothing can refuse it, so it is kept up to 64 MiB past the limit. Then the stack stops as in a crash, where a local disk would send `SIGBUS`. |
+| PostgreSQL's tables, indexes, temporary files and queue of notifications | The statement fails with "No space left on device". Up to 32 MiB more are kept for new and small files, and for vacuuming. |
+| Its WAL, catalogs and recovery | They go on, the catalogs for 256 MiB and the records of transactions for 1 GiB. So a full database starts, and can be read, backed up, deleted from, vacuumed and truncated. `CHECKPOINT` gives back the WAL's room. As on a full local disk, a GIN index may need room to be vacuumed: drop it first. |
+
+A volume of over 64 MiB is also full once a disk that the stack needs has less free than the volume holds, or than 8 GiB if that is less. So the largest
+tenants stop first, and the others keep room for their logs, images and deletes. [One short disk](../../docs/cluster.md#short-disks) is not needed while the other two are up and have room.
+On the home's disk a volume leaves at least 128 MiB, or what it holds if that is less.
+
+Overwriting a block that a point or a fork also has takes disk too. It is refused once less is free than the volume holds, counted as at least 64 MiB and at most 256 MiB.
+That can fail a statement that only deletes rows.
+
+A backup or a copy keeps the old content of what is rewritten meanwhile. If that is about to fill the disk, the backup or copy fails.
+
+Each `write` to `/data` goes to the node before it returns, so buffer small ones. PostgreSQL's stay in the kernel's cache until its volume is within 32 MiB of a limit;
+from there on, bulk loads are about five times slower.
+
+### Shared blocks
+
+A replica reads some blocks from other files on its node, which it holds by hard links (`borrowed.*`). So copy a node's folder with `cp -a` or `rsync -HS`, or it grows.
+
+| Borrower | From | Limits |
+|---|---|---|
+| A database | `stock`, the node's one copy of an empty database's blocks | Not a node's first database, nor one from an earlier release until its replica is copied |
+| A [fork](../../docs/history.md#forking) | Its parent's `blocks.N` | A replica that moves, or that misses the fork, gets all its own blocks. A destroyed parent's other blocks stay on the disk until one fork is left, and that one is next used |
+
+Shared blocks count against `--disk` like any other.

@@ -88,3 +88,26 @@ Sidekiq and BullMQ get no look under the frozen app: an app that adds to a sorte
 A sleep on order still freezes a job for 10 s, which a shorter lease does not outlast.
 
 **Tests.** `test/e2e/long_wake_for_work_test.go` runs the libraries. `internal/host/agenda_pgboss_test.go` and `agenda_rq_test.go` have the doubts and the last look.
+
+## How each queue and timed work are recognised
+
+If the `Procfile` has a [worker](../../docs/deploying.md#workers), the node reads BullMQ's and Sidekiq's keys in the stack's Redis, in any database or namespace, before each sleep. The stack stays awake while a
+job runs, even one that only waits. It is woken for the first delayed, repeating, retried or rate-limited job, and then stays up for its idle time: give a short `--idle` to sleep between frequent jobs.
+`tidewell status` shows the `next wake`. A job that no worker takes up holds the stack awake for a minute, and one that blocks its BullMQ worker for up to an hour. The stack also stays awake while the node cannot read Redis, though a password is no obstacle.
+
+These queues are read too, if they are among the app's [direct dependencies](../../docs/sleep.md#timed-work). A delayed job begins within 5 s of its time, unless its worker polls less often. A tunnel to the queue's server wakes the app.
+
+| Queue | Read in | The app stays awake, and `status` says so, while |
+|---|---|---|
+| pg-boss 10.0 to 12.45 | Any schema of the database `app`, as the role `app` | A job runs or is overdue, also as a dead letter; a schedule was due in the last minute, or is not plain cron; the schema is of another version; pg-boss is not connected; a line that uses it has a name that does not begin with `worker` |
+| RQ 1.13 to 2.4, also by django-rq | The stack's Redis, if there is a worker line | A job runs, waits or is overdue; two workers run beside a scheduler; `rq cron` runs; a key under `rq:` is unknown, as rq-scheduler's are; the workers are under 10 s old |
+| Celery 5 | Its workers' answers, as to `celery inspect`, if there is a worker line and the broker is the stack's Redis | A task runs; a worker holds one for later, as with an ETA, a countdown or a retry; beat runs or has a schedule; a worker does not answer. So it is never woken for a task |
+
+Dependencies are read from `package.json`, `requirements.txt`, `pyproject.toml`, `Pipfile`, `Gemfile` and `go.mod`, in the app's folder or an image's working folder, and down to four levels below it. Those for development do not count, nor do hidden folders and those such as `node_modules`, `vendor`, `tests` and `examples`. Give a bare timer a line of its own: beside a queue that the node reads, it is not seen.
+An app with a scheduler or a queue among them boots again by itself after a crash or the loss of its node. One that stays awake wakes 10 s after `tidewell sleep` or a drain. It sleeps while its schedules are turned off, as a fork's are.
+
+## Scheduled calls in detail
+
+Redirects are followed [as for the health path](../../docs/deploying.md#the-health-path).
+A call counts as done only if it ends below status 400 at its own path and query. The path may have gained a final slash, or a language such as `/en` or `/pt-BR`. A redirect to any other page, such as a login, is reported as a failure.
+A call has no time limit and keeps the app awake, but the oldest is cut when a path has over 16 unanswered. Each call's result is in `tidewell logs`. `tidewell status` shows the latest for each path, until the app moves or its node restarts.

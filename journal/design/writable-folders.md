@@ -43,3 +43,22 @@ A folder that equals its stock is exchanged whole. These were weighed by reading
 | Undo whenever an earlier version starts | A restored backup has a later version's record, and would lose its writes. So a folder that was written is undone only by the deploy that has failed, or [while the bundle beside which it was tried is current](../bugs/fixed/undecided-trial-keeps-files.md) |
 
 Files that the next release lacks were hard to decide. Leaving them puts an old journal beside a new database; removing them loses uploads that came with a first release only. They are moved aside and named, and a release with no file in the folder changes nothing.
+
+## The rules as users meet them
+
+What the image has in `/data` is copied to the volume, given a `VOLUME` there or `--persist /data`; otherwise give `--hide /data`. Once the app has written there, a release adds only empty folders. Each boot and command gets a copy of its `/tmp`, of up to 1 MiB and 256 files; for more, give `--hide /tmp`.
+
+These name up to 16 folders, from the working directory; an image's may be anywhere. Each is a mount, of `/data/.persisted/PATH` or of a folder in `/tmp`, so a rename out of it fails with `EXDEV`.
+`deploy` adds an image's `VOLUME`s except `/tmp` itself, Rails' `storage`, `tmp` and `log`, Django's `MEDIA_ROOT` and Next.js's cache. Flags add to the app's list, the file replaces it, and `none` empties it.
+A folder that is taken off keeps its files on the volume, and a rollback takes none off that its release has. A static site, such as a maintenance page, keeps both lists for the next server.
+
+A scratch folder begins each boot with the release's files, up to 64 MiB. The pages that Next.js refreshes are kept in `/data/.next-pages`, until another build refreshes one.
+
+Once the app or a command has added, changed or removed any file in a persisted folder, the whole folder is the app's, and no release changes it. Until then it has the current release's files, or the last ones if the release has none there.
+To change those, a deploy stops the current version first, even with `--overlap`, waits up to 30 s for running commands, and needs room for both sets. No release deletes a file:
+
+| Under `/data/.persisted`, by their whole paths | Named by |
+|---|---|
+| `.from-release`: a release's new and changed files, for a folder that is the app's | `deploy` |
+| `.from-earlier-release`: files that a later release lacks | `deploy` |
+| `.from-failed-deploy`, and then `-2` and on: what a release wrote among its own files before it failed | `logs` |

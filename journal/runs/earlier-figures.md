@@ -116,3 +116,95 @@ with 32 vCPUs (AMD EPYC). [Performance](../../docs/performance.md) has PostgreSQ
 | Write 8 KiB and `fdatasync` | 0.17 ms |
 | Write 64 MiB and `fsync` | 590 to 810 MB/s (three runs, busy guest) |
 | Append 100 bytes | 36 to 84 µs (the same) |
+
+## The manual's figures at 441b5d3e
+
+**The target of 500 ms at p99 in a storm is not met.** `35186f9b` and the release `53947997` ran in turn, three times each with paired seeds, on one virtual machine of 32 vCPUs (AMD EPYC).
+No wake was missed, and no answer was wrong. [The journal](../runs/scenarios-beside-53947997.md) has each run. These are too few wakes for a p99. The late ones were six requests at once, which waited mostly for the app's page faults.
+
+| `full-storm --floor 0 --wakes 42` | `35186f9b` | `53947997` |
+|---|---|---|
+| Each run's p50; p90; slowest, in ms | 159, 136, 184; 374, 327, 431; 529, 470, 653 | 185, 205, 361; 549, 577, 740; 981, 1,242, 1,372 |
+| Over 500 ms, of 126 | **3** | 22 |
+| 1,021 next requests: slowest, in ms; over 500 | 304; 0 | 1,395; 67 |
+
+`fleet-share` ran once with its true sizes and timers, at `62e80cdc`, on 48 virtual machines of 8 cores with a disk each. Their hosts were shared and often short of processors. No answer was wrong.
+Of its 60 misses, where 6 are allowed, 34 were slow, 6 booted, and 20 were not cold or not where the scenario wants them. [The journal](../runs/fleet-share-of-1200.md) says where the time goes.
+
+| `fleet-share --rounds 5` | Count | p50, p90, slowest, in ms | Missed |
+|---|---|---|---|
+| Wakes | 1,200 | 185, 385, 4,231 | **60** |
+| … in one more round, with a node silent | 240 | 170, 387, 2,078 | 16 |
+| Next requests | 48,055 | 40, 100, 1,713; p99 242 | None failed |
+
+Three apps that the tuning never saw [ran once](../runs/three-unseen-apps.md), at `35186f9b`, on routes that their processes had never served. The nodes shared four cores of a machine with a load of about 150. No answer was wrong.
+
+| In ms | 18 single wakes: p50, slowest | The same, awake for the first time | Six at once, each app | … awake | A boot |
+|---|---|---|---|---|---|
+| Parse Server, MediaWiki, Tryton | 276, **692** | 90, 343 | 322, **613**, **805** | 178, 435, 570 | 3,816 or more |
+
+`rolling --db-mb 32 --cache-mb 16 --reboot 10s` [ran once](../design/rolling.md#on-a-quiet-machine), at `de064b76`, on 32 cores. It refused nothing, emptied no cache and booted nothing for the kernel. It misses its 500 ms: 5 of 173 wakes were late or cold, and 30,224 awake requests had a p99 of 519 ms, with 3.9 s for the slowest.
+
+These ran [beside `53947997`](../runs/scenarios-beside-53947997.md), three times each with paired seeds, in short forms. The journal has their flags and every run. Times are in ms, and p50 is the runs' median.
+
+| Scenario | Commit | Count | p50, slowest | `53947997` | Target |
+|---|---|---|---|---|---|
+| `small` | `5689e1c8` | 135 | 207, 1,002 | 189, 737 | No refusal: met. 500 ms: **missed** by 5 wakes, which waited for a processor |
+| `failover`, sleeping stacks | `5af1d8a8` | 107 | 155, 700 | 132, 585 | 1 s: met. So is 10 s for awake ones, at 4.0. One that was being saved took 5.6 |
+| `sweep` | `5af1d8a8` | 30 | 660, 1,644 | 734, 1,770 | Awake plus twice the streaming time: met, at 1.76 times |
+| `slow-disk` | `73e7372a` | 114 | 363, 2,166 | 504, 4 refused | 0.6 of the release's p50: **missed**, at 0.72. Of 476 next requests 8 were refused, against 51 |
+| `lone` | `73e7372a` | 96 | 49, 193 | 57, 268 | 1.1 times the release's: met |
+| `burst` of 16 | `73e7372a` | 96 | 146, 275 | 164, 350 | The same: met |
+
+The other scenarios were last run in full on earlier commits, beside the release `193cba1`. The two ran in turn, three times each with paired seeds, with three nodes and the client on one virtual machine of 32 vCPUs (AMD EPYC). Each commit links to its commands and all its runs.
+Every wake was answered, and no answer was wrong.
+
+| Scenario | Commit | Count | p50, p90, slowest, in ms | `193cba1` | Target |
+|---|---|---|---|---|---|
+| **At full size** | | | | | |
+| `mixed-storm` | [`bd82166c`][full] | 1,104 | 102, 226, 2,385; **p99 965** | 130, 307, 1,362; p99 908 | p99 of 500 ms, and half the release's: **both missed** |
+| … its next requests | | 44,459 | 8, 21, **20 refused**; p99 85 | 14, 40, 1,309; p99 285 | p99 of 500 ms: met |
+| **Smaller, with little or no idling** | | | | | |
+| `variety`, only two pairs | [`ff301f88`][quick] | 52 | 123, 279, 460 | 168, 368, 713 | Half the release's: **missed** |
+
+[full]: ../runs/figures-of-bd82166c.md
+[quick]: ../runs/storms-of-ff301f88.md
+
+The three runs of `mixed-storm` had a p99 of 654, 2,125 and 433 ms, against 887, 1,047 and 587. The second had all the refusals, and their cause is not known.
+
+`awake`, at `789561a7`, **misses** its 0.8 of the plain programs' rate. It serves the reference request at 0.67 and 0.72, with 1 and 32 clients; `193cba1` at 0.61 and 0.76, which is within the noise. Empty requests from 32 clients get 0.65, against 0.87.
+
+[Beside CRIU 4.1.1](../runs/figures-of-bd82166c.md#peers), a lone Node stack with 512 MB of heap wakes in 47 ms (`2d196383`, 30 wakes). CRIU restores such a process, without servers and for a request with more fresh pages, in 330 ms lazily and 416 eagerly,
+and it boots in 987 (12 times each). Those are medians of three runs, which are too short for a p99.
+
+### Round trips
+
+Through a node that is new to the app, a wake waits for about 5 round trips between nodes, also by its own domain and over HTTPS. A request that follows an answer at once waits for 2, and one after a pause for 4.
+Those are medians of three runs of `tidelab bench far --wakes 18 --stacks 4` on a quiet 32-core machine, with one commit in the handler.
+
+### The whole fleet
+
+One run of `b2802a1e`, by [`tidelab fleet run`](../runs/fleet-strict.md#the-shape), had 3,003 nodes in three zones on 251 shared virtual machines, each with four cores and 16 GB. The clients ran on those cores too.
+Of 408,609 apps, **392,892 were only registered**. The 15,015 that woke, evenly over a minute, were Node and Python with heaps of 16 to 64 MB, 2 MB in PostgreSQL and 1 in Redis. The rest ran under [the checker](../../docs/guarantees.md).
+
+A third into the second storm, 13 machines fell silent for good, three paused for 20 s and one lost power, all in one zone.
+
+| Wakes | How many | p50 | p99 | Missed |
+|---|---|---|---|---|
+| The first storm, without faults | 15,015 | 180 ms | **988 ms** | 0 |
+| The second storm | 15,015 | 235 ms | **A miss** | 170 |
+| … lost with the machine that they entered at | 162 | | | 162 |
+| … before the faults | 4,006 | 160 ms | 602 ms | 0 |
+| … after them, before repair | 5,670 | 230 ms | 1,553 ms | 4 cold, 1 failed |
+| … during repair | 5,177 | 357 ms | 2,204 ms | 3 refused |
+
+The slow wakes waited for processors. Of the 360,000 requests that followed each storm's wakes, 5 and 2,745 were missed.
+
+- Clients went to a silent machine for 5 s, and did not try again.
+- The nodes had `--repair-after=20s` and `--sandbox-pool=4`.
+- The last phase had a third more wakes a second than the first.
+
+**All 47,189 replicas of the stacks that ran had every acknowledged write.** The audit booted each from its own files, and found all 234 losses that were planted to test it. No answer was wrong or stale.
+Repair yields to wakes, so under 1% of its copies were made during the storm. Every app had three replicas again within 197 s.
+
+The median idle node took 1.0% of a core, 120 MB and 81 connections. [The journal](../runs/fleet-strict.md#the-result) has the other figures, and the cause of each miss.
