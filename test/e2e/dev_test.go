@@ -3,9 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,28 +18,13 @@ import (
 	"tidewell/test/harness"
 )
 
-// freePorts returns the first of count ports in a row.
-func freePorts(t *testing.T, count int) int {
-	for {
-		addrs, err := dev.FreeAddrs(1)
-		require.NoError(t, err)
-		first, free := int(netip.MustParseAddrPort(addrs[0]).Port()), 0
-		for port := first; port < first+count; port++ {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && listener.Close() == nil {
-				free++
-			}
-		}
-		if free == count {
-			return first
-		}
-	}
-}
-
 func TestDevRunsTheExampleAndKeepsIt(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)
 	defer cancel()
-	home, port := harness.TempDir(t), freePorts(t, 3)
+	home := harness.TempDir(t)
+	port, err := dev.FreePortsInARow(3)
+	require.NoError(t, err)
 	command := func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(ctx, harness.Binary(t, false), args...)
 		cmd.Dir, cmd.Env = home, append(os.Environ(), "TIDEWELL_RUN_DIR="+home, "TIDEWELL_API=", "TIDEWELL_TOKEN=")

@@ -34,6 +34,22 @@ func FreeAddrs(count int) (addrs []string, err error) {
 	return addrs, err
 }
 
+// FreePortsInARow returns the first of count free ports that follow each other, as Options.Port needs.
+func FreePortsInARow(count int) (int, error) {
+	first := randomPort()
+	for next := first; next-first != count; {
+		_, after, err := freeAddrFrom(next, func(string) bool { return false })
+		if err != nil {
+			return 0, err
+		}
+		if after != next+1 {
+			first = after - 1
+		}
+		next = after
+	}
+	return first, nil
+}
+
 // freeAddrFrom returns the first free address from a port on, and the port after it.
 func freeAddrFrom(port int, taken func(addr string) bool) (addr string, next int, err error) {
 	for i := range portCount {
