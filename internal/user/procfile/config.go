@@ -48,7 +48,7 @@ func ParseConfig(data []byte) (Config, error) {
 	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, sleep_anyway, memory, disk, history, cpus, processes, redis, health_path, overlap, cron, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
+		return Config{}, fmt.Errorf("line %d: unknown key %q: use idle, sleep_anyway, memory, disk, history, cpus, processes, redis, health_path, overlap, cron, refuse, persist, scratch, build, runtime, static, dockerfile, exclude, hide or [env]",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
