@@ -36,7 +36,11 @@ func (in *Instance) openNetwork() (*network, error) {
 	if in.ctx.Err() != nil {
 		return nil, ErrKilled
 	}
-	box, err := in.host.sandboxes.TakeFor(string(in.spec.ID))
+	take := in.host.sandboxes.TakeFor
+	if awaitsRenewal(in.spec.Sealed) {
+		take = in.host.sandboxes.TakeAnewFor
+	}
+	box, err := take(string(in.spec.ID))
 	if err != nil {
 		return nil, err
 	}

@@ -252,6 +252,13 @@ func (s *start) wake(ctx context.Context, r *rebuild, spent func() error) (*proc
 		r = s.beginRebuild(0)
 		err = s.resume(ctx, r, spent)
 	}
+	if errors.Is(err, kept.ErrChanged) { // an overlay shows a replaced file for as long as anything on the machine holds it
+		if err = r.proc.net.box.ShowAnew(); err == nil {
+			r.discard()
+			r = s.beginRebuild(r.wholeWithin)
+			err = s.resume(ctx, r, spent)
+		}
+	}
 	if err == nil {
 		_ = s.trace.time("timers", func() error { r.restored.AwaitCatchUp(ctx); return nil })
 		p.kind.afterWake(ctx, s, r)

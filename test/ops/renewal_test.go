@@ -63,6 +63,9 @@ func TestAnAwakeAppIsRenewedBesideItsPredecessor(t *testing.T) {
 	c.Eventually("it sleeps again", func() bool { s := c.Status("busy"); return s.State == app.Asleep && s.Parts[app.Web] == app.Asleep })
 	requireVisit(t, c, "busy", "image", counters{1, 5, 5})
 	require.False(t, runsFormerFiles(t, c, "busy"))
+	log, err := os.ReadFile(c.Owner("busy").LogPath())
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "image is unusable")
 }
 
 func TestADeployCallsARenewalOff(t *testing.T) {
@@ -89,12 +92,17 @@ func TestARenewedAppWithFilesStopsBeforeItsSuccessorBoots(t *testing.T) {
 	require.Equal(t, "alone\nalone", c.Tidewell("run", "busy", "--", "cat", "/data/lock"))
 }
 
+// loneApp counts its visits, and calls no server.
+func loneApp(t *testing.T) string {
+	return harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `let visits = 0
+require("http").createServer((req, res) => res.end(req.method == "GET" ? String(++visits) : "")).listen(process.env.PORT)`})
+}
+
 func TestOnlyOutdatedPartsAreRenewedWhereConnectionsAllow(t *testing.T) {
 	t.Parallel()
 	c, files := startUpdatable(t, "--renew-within", "2s"), runtimeFiles(t)
 	c.Deploy("pooled", harness.NodeApp(t, nil))
-	c.Deploy("lone", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `let visits = 0
-require("http").createServer((req, res) => res.end(req.method == "GET" ? String(++visits) : "")).listen(process.env.PORT)`}))
+	c.Deploy("lone", loneApp(t))
 	visitLone := func(want string) {
 		reply := c.GetPatiently(c.Live(), "lone", "/")
 		require.Equal(t, [2]any{http.StatusOK, want}, [2]any{reply.Status, reply.Body})
@@ -159,4 +167,48 @@ func TestASleeperThatWasLatelyUsedIsRenewedAsIfItWereAwake(t *testing.T) {
 		_ = c.Command("sleep", "lively").Run() // it fails once the renewal has begun
 	}
 	requireVisit(t, c, "lively", "", counters{visits + 1, visits + 1, visits + 1})
+}
+
+// holdInSandbox opens files as the app sees them, until the test ends. A dying process does so for a moment, and a scanner for longer.
+func holdInSandbox(t *testing.T, c *harness.Cluster, name string, paths []string) {
+	for _, pid := range harness.Processes(c.Status(name).ID) {
+		if program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)); strings.HasSuffix(program, "/node") {
+			for _, path := range paths {
+				file, err := os.Open(fmt.Sprintf("/proc/%d/root%s", pid, path))
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = file.Close() })
+			}
+			return
+		}
+	}
+	require.Fail(t, "the app does not run")
+}
+
+func TestARenewedAppWakesWhoeverHoldsItsFormerFiles(t *testing.T) {
+	t.Parallel()
+	c, files := startUpdatableWith(t, harness.Options{Nodes: 1}), runtimeFiles(t)[:2]
+	c.Deploy("hello", harness.NodeApp(t, nil), "--idle", "1h")
+	requireVisit(t, c, "hello", "", counters{1, 1, 1})
+	holdInSandbox(t, c, "hello", files)
+	update(t, files, c.Nodes...)
+	c.Tidewell("restart", "hello")
+	for visit := 1; visit <= 2; visit++ {
+		c.Sleep("hello")
+		requireVisit(t, c, "hello", "image", counters{visit, visit + 1, visit + 1})
+	}
+}
+
+// The app keeps its image, and so its overlays.
+func TestARenewalBootsWhatIsInstalledWhoeverHoldsTheFormerFile(t *testing.T) {
+	t.Parallel()
+	c, redis := startUpdatableWith(t, harness.Options{Nodes: 1, NodeFlags: []string{"--renew-within", "2s"}}), runtimeFiles(t)[2:]
+	c.Deploy("lone", loneApp(t), "--idle", "1h")
+	c.Tidewell("redis", "lone", "SET", "key", "kept")
+	holdInSandbox(t, c, "lone", redis)
+	c.Sleep("lone")
+	update(t, redis, c.Nodes...)
+	awaitRenewed(t, c, "lone")
+	c.Eventually("it sleeps again", func() bool { s := c.Status("lone"); return s.State == app.Asleep && s.Parts[app.Cache] == app.Asleep })
+	require.Contains(t, c.Tidewell("redis", "lone", "GET", "key"), "kept")
+	require.False(t, runsFormerFiles(t, c, "lone"))
 }

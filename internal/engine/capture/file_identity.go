@@ -54,6 +54,14 @@ func (k Keeping) needsNoReading(f mappedFile, opened *unix.Stat_t) bool {
 	return k.isLargeReleaseFile(f.Path, f.SizeBytes) && opened.Size == f.SizeBytes && opened.Mtim.Nano() == f.ModifiedNs
 }
 
+// explainChange gives kept.ErrChanged unless no sandbox could have that file.
+func (k Keeping) explainChange(f kept.File) error {
+	if k.covers(f.Path) && (f.IsInstalled() || k.Store.Want(f.Digest)) {
+		return unusable("%s %w since it was saved", f.Path, kept.ErrChanged)
+	}
+	return unusable("%s has changed since it was saved", f.Path)
+}
+
 // isSameAs reports whether the file that a rebuild has opened, under the stub with that pid, is the one that was saved.
 func (f mappedFile) isSameAs(opened *unix.Stat_t, initPID int) bool {
 	return f.installed().Matches(opened, func() (none kept.Digest) {

@@ -86,7 +86,7 @@ func (l *layout) keep(file *mappedFile, link string) error {
 			return unsupported("%s, which has been replaced and was not kept: %v", file.Path, err)
 		}
 	} else if file.installed().MayBeKept() && l.keeping.covers(file.Path) {
-		l.keeping.Store.Keep(file.Digest, link) // nothing needs the copy yet
+		l.keeping.Store.KeepLater(file.installed(), link) // nothing needs the copy yet
 	}
 	return nil
 }

@@ -156,7 +156,7 @@ func checkStamp(initPID int, d *description) error {
 		same = bytes.Equal(digest[:], d.Digest)
 	}
 	if !same {
-		return fmt.Errorf("open file %s has changed since the image was made", d.Path)
+		return fmt.Errorf("open file %s %w since the image was made", d.Path, kept.ErrChanged)
 	}
 	return nil
 }

@@ -36,6 +36,9 @@ const (
 	tempPattern       = "new-*"
 )
 
+// ErrChanged says that a sandbox shows another file than the one that an image was saved with.
+var ErrChanged = errors.New("has changed")
+
 // File is a file as it was installed when an image was saved. One without a path is an archive: see KeepLibraries.
 type File struct {
 	Path                  string
@@ -146,6 +149,21 @@ func (s *Store) Keep(digest Digest, path string) (written func() error) {
 		return func() error { return err }
 	}
 	return s.keepFrom(digest, source, reserveBytes+maxCopyBytes)
+}
+
+// KeepLater is Keep for a copy that nobody waits for. It reads the installed file if that has the content:
+// a link into a sandbox would hold that sandbox's mounts meanwhile, and the former files on which they are mounted.
+func (s *Store) KeepLater(f File, link string) {
+	if s.Want(f.Digest) {
+		return
+	}
+	if fd, err := unix.Open(f.Path, unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
+		defer unix.Close(fd)
+		if f.Path = fmt.Sprint("/proc/self/fd/", fd); f.IsInstalled() {
+			link = f.Path
+		}
+	}
+	s.Keep(f.Digest, link)
 }
 
 func (s *Store) keepFrom(digest Digest, source io.ReadCloser, neededBytes int64) (written func() error) {
