@@ -99,3 +99,16 @@ func BenchmarkIsInstalled(b *testing.B) {
 		}
 	}
 }
+
+func TestALaterCopyUsesTheSandboxsFileOnlyIfItIsNotInstalled(t *testing.T) {
+	s, path, link := openStore(t, t.TempDir()), filepath.Join(t.TempDir(), "lib.so"), filepath.Join(t.TempDir(), "link")
+	installed := File{Path: path, SizeBytes: 3, Digest: install(t, path, "new")}
+	s.KeepLater(installed, link) // which does not exist yet
+	former := File{Path: path, SizeBytes: 3, Digest: install(t, link, "old")}
+	s.KeepLater(former, link)
+	for _, want := range []File{installed, former} {
+		file, err := s.Open(want.Digest)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+}
