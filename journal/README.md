@@ -241,7 +241,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
-| [renewed-image-meets-old-library](bugs/open/renewed-image-meets-old-library.md) | C3 | After a package update, a stack that was renewed can boot at its next wake, with an empty cache. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
@@ -672,6 +671,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unreadable-state-file](bugs/fixed/unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint was never mended. | fixed |
 | [full-node-own-files](bugs/fixed/full-node-own-files.md) | C3 | A node with a full disk could not start or be drained, and made `recover` refuse for the whole cluster | fixed |
 | [full-node-stops-drains](bugs/fixed/full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | fixed |
+| [renewed-image-meets-old-library](bugs/fixed/renewed-image-meets-old-library.md) | C3 | After a package update, a stack that was renewed could boot at its next wake, or be renewed onto the former files | fixed |
 | [command-blocks-hand-over](bugs/fixed/command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache. | fixed |
 | [drain-damaged-image](bugs/fixed/drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang. | fixed |
 | [file-reader-blocks-close](bugs/fixed/file-reader-blocks-close.md) | C4 | An app that moved memory over a mapped file and exited, just after a wake, never started again. | fixed |

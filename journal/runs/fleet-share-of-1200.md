@@ -25,7 +25,7 @@ Each node had its full share of the fleet, but the fleet was 48 machines and not
 |---|---|---|
 | Slow, on a node with steal of 0.5 or more meanwhile | 28, of 177 such wakes | The host. The slowest took 1,932 ms |
 | Slow, on a calmer node | 6, of 1,023 | Not looked into one by one. One took 1,053 ms, after a renewal |
-| Booted, in 0.6 to 4.2 s | 6 | After libc's update, [a node did not see the libc that the image had](../bugs/open/renewed-image-meets-old-library.md) |
+| Booted, in 0.6 to 4.2 s | 6 | After libc's update, [a node did not see the libc that the image had](../bugs/fixed/renewed-image-meets-old-library.md) |
 | Not cold: a node still held its files after 2 minutes | 6, all in the first round | [Evening out](../design/evening-in-flight.md) was moving their replicas, and was changed after this run. The client also kept a verdict that was over three minutes old at the round's start, so some may have been cold by then. It now looks again |
 | The client could not move it back to its first home | 14 | Four sleepers of one machine, round after round. The images did not arrive there, presumably for lack of disk, and the move was rightly refused. These woke in 90 to 435 ms, but were not checked to be cold. [The client now wakes such a sleeper where it is](../design/fleet-share.md) |
 
