@@ -56,3 +56,29 @@ func TestAFullDiskGivesRecordsWindowsOnlyIfItIsCapped(t *testing.T) {
 	require.Equal(t, freePages, window(true, 2*largePages))
 	require.Equal(t, freePages, window(false, largePages), "in a small heap it may well hold the next")
 }
+
+func TestAPageLoadMayHaveMoreRecordsUntilAQueueFormsBehindIt(t *testing.T) {
+	const heap, faultTime = 2 * largePages, 200 * time.Microsecond
+	streamedAt := func(waitingAt func(fault int) int) int {
+		f := Forecast{Layers: sparseSkeleton{}}
+		for i, n := range scattered(heap/32, heap/32) {
+			position := n*32 + 8
+			if f.Fault(time.Duration(i)*faultTime, uint64(position), position, heap, PricesAt(quickDisk, waitingAt(i), true)).Rest == Now {
+				return i + 1
+			}
+		}
+		return 0
+	}
+	steps := func(waitingFrom map[int]int) func(int) int {
+		waiting := 0
+		return func(fault int) int {
+			if now, changes := waitingFrom[fault]; changes {
+				waiting = now
+			}
+			return waiting
+		}
+	}
+	require.Equal(t, 6*ownFaultsEach, streamedAt(steps(map[int]int{600: 2, 700: 6, 2000: 3})), "six came together, after the timers")
+	require.Equal(t, 2201, streamedAt(steps(map[int]int{0: 6, 2000: 1, 2200: 2})), "another came later")
+	require.Equal(t, ownFaults, streamedAt(steps(map[int]int{0: 1, 600: 3, 1200: 6})), "they came one by one")
+}
