@@ -150,3 +150,16 @@ func TestALargeHeapsSkeletonIsSavedSideBySide(t *testing.T) {
 	require.Less(t, s.Pager.SkeletonRuns(), pages/every/20)
 	s.do("scan", 0, pages)
 }
+
+func TestThreadsThatFaultOnOnePageShareItsReadAndAreNoScan(t *testing.T) {
+	t.Parallel()
+	const pages = 24
+	s := boot(t, compile(t, "abreast"))
+	s.Cycle()
+	require.Equal(t, "0", s.Ask("200 1"), "this brings the threads' own pages")
+	before := s.Pager.Stats().BytesRead
+	require.Equal(t, "0", s.Ask(fmt.Sprint("100 ", pages)))
+	read := s.Pager.Stats().BytesRead - before
+	require.Greater(t, read, int64(pages*image.PageSize))
+	require.Less(t, read, int64(4*pages*image.PageSize), "a read may take two sectors of a page each")
+}
