@@ -33,8 +33,11 @@ func (g *givenPages) rowOf(id BlockID) *givenRow {
 }
 
 func (g *givenPages) note(ids []BlockID, pages []byte) {
-	for i, id := range ids {
-		g.noteRun(id, pages[i*PageSize:][:PageSize])
+	for first, end := 0, 1; first < len(ids); end++ {
+		if end == len(ids) || ids[end] != ids[end-1]+1 {
+			g.noteRun(ids[first], pages[first*PageSize:end*PageSize])
+			first = end
+		}
 	}
 }
 
