@@ -74,6 +74,9 @@ func (v Visit) Conclude(ctx context.Context, cause error) (_ ledger.State, final
 	return state, err == nil && !state.Holds(s.Tenure().Epoch())
 }
 
+// OweWake has the stack woken after its next sleep, unless the app has run by then.
+func (v Visit) OweWake() { v.user.session.OwesWake.Store(true) }
+
 // SettleSchedulers leaves them out where the log would, so that the app does not stay awake before its owner can give sleep_anyway.
 func (v Visit) SettleSchedulers(release app.Release) app.Release {
 	if v.user.Tenure().Level() < format.Seven {

@@ -37,6 +37,8 @@ type Epoch struct {
 	WakeBytes atomic.Int64
 	// OnlyNoise says that no visitor has come, so that the save is to keep what earlier wakes have shown.
 	OnlyNoise atomic.Bool
+	// OwesWake says that the app has come with work for which no seal has named a wake.
+	OwesWake atomic.Bool
 	// Meter counts what the epoch costs.
 	Meter usage.Meter
 

@@ -23,6 +23,8 @@ var errUndecided = errors.New("the release may or may not have been recorded: `t
 type DeployOptions struct {
 	// NoStart records the release without trying it: its first request boots it.
 	NoStart bool
+	// WakeAfter has such a release booted soon all the same, which the deploy does not wait for.
+	WakeAfter bool
 	// Migrate runs the release's migration command first, if it has one.
 	Migrate bool
 	// MarkAfter has a point follow the release, which an app that stays awake and writes nothing would not get.
@@ -44,6 +46,9 @@ func Deploy(ctx context.Context, m *stack.Manager, id app.ID, edit func(current 
 	release, err := deploy(ctx, v, edit, opts)
 	if err == nil {
 		tell(opts.Out, Crowding(v.State()))
+	}
+	if err == nil && opts.WakeAfter {
+		v.OweWake()
 	}
 	if err == nil && opts.MarkAfter {
 		if await, err := v.Mark(ctx, app.AfterDeploy, ""); err == nil { // nothing fails the deploy now

@@ -20,7 +20,8 @@ var (
 
 // Fill gives a new stack the content of volumes, and then its first release, before which it serves nothing.
 // It calls note before the first write, and again before the release is recorded. Its error ends the work.
-func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part]*volume.Store, release app.Release, note func(whole bool) error) error {
+// With wake the app then boots by itself.
+func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part]*volume.Store, release app.Release, wake bool, note func(whole bool) error) error {
 	var bytes int64
 	for _, store := range volumes {
 		bytes += store.UsedBytes()
@@ -49,7 +50,7 @@ func Fill(ctx context.Context, m *stack.Manager, id app.ID, volumes map[app.Part
 			return release, ErrDeployed
 		}
 		return release, nil
-	}, DeployOptions{NoStart: true, Recording: func(app.Release) error { return note(true) }})
+	}, DeployOptions{NoStart: true, WakeAfter: wake, Recording: func(app.Release) error { return note(true) }})
 	return err
 }
 
