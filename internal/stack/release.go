@@ -75,7 +75,7 @@ func (v Visit) Conclude(ctx context.Context, cause error) (_ ledger.State, final
 }
 
 // OweWake has the stack woken after its next sleep, unless the app has run by then.
-func (v Visit) OweWake() { v.user.session.OwesWake.Store(true) }
+func (v Visit) OweWake() { v.user.OwesWake.Store(true) }
 
 // SettleSchedulers leaves them out where the log would, so that the app does not stay awake before its owner can give sleep_anyway.
 func (v Visit) SettleSchedulers(release app.Release) app.Release {
