@@ -60,6 +60,7 @@ So those of the scenario's sleepers that are never left for 40 s get new apps an
 Taking any sleep once 24 hours are nearly over would have kept the old deadline, and with it the boots, for just the stacks that are most likely to be visited.
 
 A survey that met a stack in mid-wake or mid-sleep took its parts for current, and the next began their periods anew. That had only made `status` flicker, but a stack that sleeps often would now never have been due. Such a survey keeps what the last one found.
+So does one that a whole sleep or wake has overtaken. We had missed that case, and 1 of 12 runs of a test of renewals on four busy cores met it: `status` called the stack current, and its periods began anew.
 
 A test of renewals also woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake.
 

@@ -212,3 +212,20 @@ func TestARenewalBootsWhatIsInstalledWhoeverHoldsTheFormerFile(t *testing.T) {
 	require.Contains(t, c.Tidewell("redis", "lone", "GET", "key"), "kept")
 	require.False(t, runsFormerFiles(t, c, "lone"))
 }
+
+func TestAStackStaysOutdatedThoughItFallsAsleepDuringASurvey(t *testing.T) {
+	t.Parallel()
+	c := startUpdatableWith(t, harness.Options{Nodes: 1, Faults: true, NodeFlags: []string{"--renew-within", "200s"}})
+	c.Deploy("hello", harness.NodeApp(t, nil), "--idle", "1h")
+	update(t, runtimeFiles(t)[2:], c.Nodes...)
+	c.Eventually("a survey has found it", func() bool { return c.Status("hello").Outdated })
+	requireVisit(t, c, "hello", "", counters{1, 1, 1}) // which puts its renewal off
+
+	survey := c.Arm(c.Nodes[0], "survey.peeked@hello", "wait")
+	survey.Await()
+	c.Sleep("hello")
+	next := c.Arm(c.Nodes[0], "survey.peeked", "wait")
+	survey.Release()
+	next.Await()
+	require.True(t, c.Status("hello").Outdated)
+}

@@ -15,8 +15,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/preboot"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/stack/verb"
@@ -67,13 +69,14 @@ func (r *renewer) survey(ctx context.Context) {
 	began, found := time.Now(), map[app.ID]waiting{}
 	replaced := map[kept.File]time.Time{} // zero while it is installed
 	for _, id := range r.Stacks.Held() {
-		wasInFlux := r.isInFlux(id)
+		wasAwake, wasInFlux := r.Stacks.Active(id), r.isInFlux(id)
 		state, _ := r.Stacks.Peek(id) // collect meets its error
+		failpoint.HitFor(id.Name(), "survey.peeked")
 		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
 		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry, used: time.Unix(state.Usage.UsedUnix, 0)}
 		needs := r.Host.Needs(id, state.Sealed, release)
-		w.inFlux = wasInFlux || r.isInFlux(id)
+		w.inFlux = wasInFlux || r.isInFlux(id) || len(r.waiting[id].parts) > 0 && r.hasMovedOn(id, wasAwake, state.State)
 		for _, name := range app.Parts {
 			_, wasOutdated := r.waiting[id].parts[name]
 			outdated := needs[name].Outdated || w.inFlux && wasOutdated || name == app.Cache && w.cacheMustChange
@@ -106,6 +109,13 @@ func (r *renewer) survey(ctx context.Context) {
 }
 
 func (r *renewer) isInFlux(id app.ID) bool { return r.Stacks.Active(id) && !r.Host.RunsSteadily(id) }
+
+// hasMovedOn reports whether the stack has woken or slept since it was seen so.
+func (r *renewer) hasMovedOn(id app.ID, wasAwake bool, seen ledger.State) bool {
+	isAwake := r.Stacks.Active(id)
+	now, _ := r.Stacks.Peek(id)
+	return isAwake != wasAwake || now.Epoch != seen.Epoch || now.Open != seen.Open
+}
 
 // collect deletes the copies that no survey has wanted since then, unless an image that some log names maps them.
 func (r *renewer) collect(since time.Time) error {
