@@ -35,7 +35,7 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 		if _, err := verb.Mark(home.Ctx, m, stackID, app.Marked, "tuesday"); !errors.Is(err, room.ErrShort) {
 			l.Failf("a mark on a short disk gave %v", err)
 		}
-		if err := verb.Fill(home.Ctx, m, stackID, nil, app.Release{}, nil); !errors.Is(err, room.ErrShort) {
+		if err := verb.Fill(home.Ctx, m, stackID, nil, app.Release{}, false, nil); !errors.Is(err, room.ErrShort) {
 			l.Failf("a restore onto a short disk gave %v", err)
 		}
 		l.Sleep(time.Hour)
