@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -117,6 +118,26 @@ func TestADemotedVoterStandsInForOneThatIsRemoved(t *testing.T) {
 		require.NoError(c, err)
 		require.False(c, lost)
 	})
+}
+
+func TestADemotionThatWasCutShortIsFinished(t *testing.T) {
+	nodes := newNodes(t, 3)
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	absent, groups := nodes[2].id(), []group.ID{directory.GroupID(a.ID), directory.Shard(0).Group()}
+	nodes[2].stop()
+	for _, id := range groups {
+		g, err := nodes[0].Groups.Open(id)
+		require.NoError(t, err)
+		eventually(t, func(c *assert.CollectT) {
+			require.NoError(c, errors.Join(g.Lead(t.Context()), g.Replace(t.Context(), absent, 0)))
+		})
+		g.Close()
+	}
+	for _, id := range groups {
+		nodes[1].awaitLearner(id, absent)
+	}
 }
 
 func TestADemotedVoterInAnOutageIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {

@@ -33,6 +33,11 @@ type changeRequest struct {
 	Change change    `cbor:"3,keyasint"`
 }
 
+// isSecondHalf reports whether the node that is to keep its place has lost its vote already.
+func (req changeRequest) isSecondHalf() bool {
+	return req.Change.KeepsPlace && !slices.Contains(req.Voters, req.Change.Old)
+}
+
 func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
@@ -196,6 +201,9 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	ctx, stop := r.whileAnswering(ctx, req.Change.Fresh)
 	defer stop()
 	go r.stopWithoutQuorum(ctx, req.Voters, stop)
+	if req.isSecondHalf() && len(g.Members().Learners) > 0 {
+		return g.Members(), nil // the first try has got there after all
+	}
 	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
 		return group.Members{}, fmt.Errorf("replace member: %w", err)
 	}

@@ -44,6 +44,22 @@ func (r *Repairer) planDemoting(members group.Members, after time.Duration) job 
 	return job{why: "demote a silent voter", members: members, change: change{Old: silent[0], KeepsPlace: true}}
 }
 
+// planEnrolling follows the search for a third voter among the nodes that are up. A demotion drops a voter and then enrols it,
+// and a leader can fall between the two. The log does not say who was dropped, but any node that could be the third will do.
+func (s *survey) planEnrolling(members group.Members, v voters) job {
+	if v.count() != placement.Copies-1 || len(members.Learners) > 0 || slices.ContainsFunc(v.kept, func(n member.Node) bool { return n.Level < format.Seven }) {
+		return job{}
+	}
+	absent := slices.DeleteFunc(placement.ByLoad(s.Members.Neighbours()), func(n member.Node) bool {
+		listed, known := s.Members.Get(n.ID)
+		return !known || listed.Health != member.Down || n.Draining || v.mayHaveOutgrown(n)
+	})
+	if all := placement.Add(v.kept, absent); len(all) == placement.Copies && v.healthy() {
+		return job{why: "finish a demotion", change: change{Old: all[len(v.kept)].ID, KeepsPlace: true}}
+	}
+	return job{}
+}
+
 // DemoteBeforeStop demotes the voters that have been listed as down for some seconds, since this stop may be for a reboot.
 func (r *Repairer) DemoteBeforeStop(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stopDemotionPatience)
