@@ -153,9 +153,12 @@ func (r *Repairer) supply(ctx context.Context, id group.ID, to peer.ID) error {
 	if !isStack || to == 0 || to == r.self || r.Supply == nil {
 		return nil
 	}
-	ctx, stop := r.whileAnswering(ctx, to)
+	answering, stop := r.whileAnswering(ctx, to)
 	defer stop()
-	if err := r.Supply(ctx, stack, to); err != nil {
+	if err := r.Supply(answering, stack, to); err != nil {
+		if answering.Err() != nil && ctx.Err() == nil {
+			err = peer.ErrUnreachable
+		}
 		return refusal{fmt.Errorf("supply %s: %w", r.nameOf(to), err)}
 	}
 	return nil

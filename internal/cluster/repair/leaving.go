@@ -15,11 +15,16 @@ import (
 	"tidewell/internal/wait"
 )
 
-// placeKeptFor is how long a node that was replaced by a worse one stays a learner.
-const placeKeptFor = 7 * 24 * time.Hour
+const (
+	// placeKeptFor is how long a node that was replaced by a worse one stays a learner.
+	placeKeptFor = 7 * 24 * time.Hour
+	// triesBeforeCrowding take about 45 ticks, by which a silent node is listed as down, unless only its link to this one is cut.
+	triesBeforeCrowding = 8
+)
 
 // planLeaving decides whether this node gives up its replica of a stack.
 func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v voters) (j job, waitTicks int) {
+	n.awaited = 0
 	var instead peer.ID
 	leave := func(why string, successor peer.ID) job {
 		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
@@ -52,12 +57,35 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 	}
 	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByLoad(s.roomy))))
 	if ok && s.node.Draining {
+		if better, isAway := s.betterButAway(n, v, successor); isAway && gain < 0 {
+			if successor = better; better.Health != member.Up {
+				n.awaited = better.ID
+				return job{}, 0
+			}
+		}
 		return leave("drain", successor.ID), 0
 	}
 	if stack, _ := directory.StackOf(id); ok && gain > 0 {
 		return s.planSeparating(stack, v, leave("separate failure domains", successor.ID))
 	}
 	return job{}, 0
+}
+
+// betterButAway returns a node that would share fewer failure domains than the successor, and has only just gone:
+// it is down but not lost, or is listed as up and has left the last few tries unanswered.
+func (s *survey) betterButAway(n *note, v voters, successor member.Node) (_ member.Node, found bool) {
+	others := without(v.kept, s.self)
+	for _, c := range s.roomy {
+		isAway := c.ID == n.unanswered && n.failures < triesBeforeCrowding
+		if c.Health != member.Up {
+			isAway = !s.Members.Lost(c.ID, s.After)
+		}
+		if isAway && !c.Draining && !v.mayHaveOutgrown(c.Node) && !slices.Contains(placement.IDs(v.kept), c.ID) &&
+			placement.Overlap(others, c.Node) < placement.Overlap(others, successor) {
+			return c.Node, true
+		}
+	}
+	return member.Node{}, false
 }
 
 // couldSeparate spares the search for a successor where none can be better, as for nearly every replica.

@@ -54,6 +54,8 @@ func (s *survey) obstacle(id group.ID) string {
 	switch n := s.notes[id]; {
 	case !v.hasQuorum():
 		return "has no quorum without " + s.namesOfSilent(members.Voters)
+	case n.awaited != 0:
+		return "waits for " + s.nameOf(n.awaited) + " to return or be given up, since any other node would share a zone or a machine with another of its replicas"
 	case n.failures > 1:
 		return "could not be moved yet: " + n.lastFailure.Error()
 	case n.busy || !n.amissSince.IsZero() || !s.quiet || !slices.Contains(members.Voters, s.self):

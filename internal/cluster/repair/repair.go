@@ -159,6 +159,8 @@ type note struct {
 	moverless   uint64    // index of the membership for which the answer was nobody's
 	declinedBy  peer.ID   // the last node that would not have the replica to even out load, and when
 	declinedAt  time.Time
+	unanswered  peer.ID               // the node whose silence was the last refusal
+	awaited     peer.ID               // the node that a drain waits for, rather than crowd a failure domain
 	passedOver  map[peer.ID]time.Time // nodes that could not take a replica, and until when
 }
 

@@ -98,6 +98,9 @@ func (r *Repairer) noteRefusal(n *note, o outcome) {
 	if _, refused := errors.AsType[refusal](o.err); !refused {
 		return
 	}
+	if n.unanswered = 0; errors.Is(o.err, peer.ErrUnreachable) {
+		n.unanswered = o.job.Fresh
+	}
 	if n.passedOver == nil {
 		n.passedOver = map[peer.ID]time.Time{}
 	}
