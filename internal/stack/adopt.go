@@ -18,14 +18,15 @@ import (
 const adoptCall = "stack.adopt"
 
 // MoveTo puts the stack to sleep, and makes another replica its home. If that can run it, requests
-// are held for the last step and go on there. Otherwise one cancels the move.
+// are held for the last step and go on there. Otherwise one cancels the move, unless the stack is there already.
 func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 	s := m.session(id)
 	if s == nil || s.AwaitClaim(ctx) != nil || s.Running() == nil || !slices.Contains(s.draftTakers(s.Running()), to) {
-		if err := m.Sleep(ctx, id); err != nil {
-			return err
+		err := m.Sleep(ctx, id)
+		if err == nil {
+			err = m.PassTo(ctx, id, to)
 		}
-		return m.PassTo(ctx, id, to)
+		return m.unlessAt(ctx, id, to, err)
 	}
 	members, err := m.Groups.Members(directory.GroupID(id))
 	if err != nil {
@@ -47,12 +48,17 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 	} else if err == nil {
 		err = ErrSleepCancelled
 	}
-	if errors.Is(err, ErrSleepCancelled) { // by the requests that were held, which should have gone there too
+	return cmp.Or(m.unlessAt(ctx, id, to, err), s.LostKeys())
+}
+
+// unlessAt drops the failure of a move that requests have cancelled, if they are served where the stack was to go.
+func (m *Manager) unlessAt(ctx context.Context, id app.ID, to peer.ID, err error) error {
+	if errors.Is(err, ErrSleepCancelled) {
 		if state, unknown := m.Confirmed(ctx, id); unknown == nil && state.Owner == to {
-			err = nil
+			return nil
 		}
 	}
-	return cmp.Or(err, s.LostKeys())
+	return err
 }
 
 // PassTo makes another replica the home of a stack that has gone to sleep.

@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"context"
+	"net/http"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/wait"
 	"tidewell/test/harness"
 )
 
@@ -66,5 +71,25 @@ func TestMoveFollowsACrash(t *testing.T) {
 		to := c.Others(home)[1]
 		c.Tidewell("move", "probe", to.Name)
 		require.Equal(t, to, c.Owner("probe"))
+	}
+}
+
+func TestMoveToTheHomeSucceedsBesideRequests(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	deployProbe(t, c, "probe")
+	home := c.Nodes[0]
+	c.GetPatiently(home, "probe", "/visit")
+	ctx, stop := context.WithCancel(t.Context())
+	var visitor sync.WaitGroup
+	defer visitor.Wait()
+	defer stop()
+	visitor.Go(func() {
+		for wait.For(ctx, 5*time.Millisecond) {
+			_, _ = harness.Send(ctx, home, http.MethodGet, "probe", "/visit", "")
+		}
+	})
+	for range 3 {
+		c.Tidewell("move", "probe", home.Name)
 	}
 }
