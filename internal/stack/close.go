@@ -8,10 +8,22 @@ import (
 	"tidewell/internal/stack/life"
 )
 
-// Close puts every stack to sleep and copies its images to a standby, which answers
-// from then on. What is not done when ctx ends is killed.
+// Close ends all work, after Vacate. What is not done when ctx ends is killed.
 func (m *Manager) Close(ctx context.Context) {
-	m.closing.Store(true)
+	m.Vacate(ctx)
+	settling, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	m.Outbox.SettleAll(settling)
+	m.cancel()
+	m.background.Wait()
+	m.Keeper.Wait()
+}
+
+// Vacate puts every stack to sleep and copies its images to a standby, which answers from then on. A second call does nothing.
+func (m *Manager) Vacate(ctx context.Context) {
+	if m.closing.Swap(true) {
+		return
+	}
 	for _, r := range m.allResidents() {
 		r.tell(life.NodeStops{})
 	}
@@ -32,12 +44,6 @@ func (m *Manager) Close(ctx context.Context) {
 		})
 	}
 	evictions.Wait()
-	settling, cancel := context.WithTimeout(ctx, settleTime)
-	defer cancel()
-	m.Outbox.SettleAll(settling)
-	m.cancel()
-	m.background.Wait()
-	m.Keeper.Wait()
 }
 
 // evict puts the stack to sleep whatever it is doing, and waits for its standby copy.

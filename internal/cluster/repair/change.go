@@ -56,7 +56,7 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	if j.outlive {
 		return r.outlive(ctx, id, members, j.Fresh)
 	}
-	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining {
+	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining && !j.isUrgent {
 		r.makeWay(ctx, id, j.Fresh)
 	}
 	if err := r.supply(ctx, id, j.Fresh); err != nil {
@@ -137,6 +137,7 @@ func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members
 			return members, err
 		}
 	}
+	failpoint.Hit("repair.promoted")
 	if stack, _ := directory.StackOf(id); r.BeforeLeave != nil {
 		if err := r.BeforeLeave(ctx, stack, successor, members.Index); err != nil {
 			return members, fmt.Errorf("hand over stack: %w", err)

@@ -118,6 +118,10 @@ type Repairer struct {
 	done   chan outcome
 	drain  drainOrders
 
+	moves        context.Context // ends when the node stops, and with it the jobs in which it leaves a group
+	callOffMoves context.CancelFunc
+	moving       sync.RWMutex // each such job holds it for reading
+
 	refounding sync.Mutex
 	making     atomic.Pointer[directory.Shard] // by the holder of refounding
 	board      forkBoard
@@ -183,6 +187,7 @@ func Start(opts Options) *Repairer {
 		tooFullForShards: map[peer.ID]time.Time{}, declinedAt: map[peer.ID]time.Time{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.moves, r.callOffMoves = context.WithCancel(r.ctx)
 	r.risks.Store(new(Risks))
 	r.drain.ticket = newTicket()
 	peer.Handle(opts.Members.Peers, changeCall, r.serveChange)
@@ -262,7 +267,7 @@ func (r *Repairer) hasSlot(forShard bool) bool {
 // launch starts a job unless the node is busy enough.
 func (r *Repairer) launch(id group.ID, j job) {
 	_, isShard := directory.ShardOf(id)
-	if !r.hasSlot(isShard) {
+	if !r.hasSlot(isShard) || j.leave && r.moves.Err() != nil {
 		return
 	}
 	n := r.notes[id]
@@ -273,11 +278,12 @@ func (r *Repairer) launch(id group.ID, j job) {
 	}
 	r.loops.Go(func() {
 		began := time.Now()
-		run := r.run
-		if j.relief > 0 {
-			run = r.evenOut
+		var err error
+		if j.leave {
+			err = r.move(id, j)
+		} else {
+			err = r.run(r.ctx, id, j)
 		}
-		err := run(r.ctx, id, j)
 		select {
 		case r.done <- outcome{id, j, err, time.Since(began)}:
 		case <-r.ctx.Done():
