@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 
@@ -21,6 +22,14 @@ func (m *Manager) awaitCatchUp(ctx context.Context, id app.ID) {
 	defer cancel()
 	for m.Groups.CatchingUp(directory.GroupID(id)) && wait.For(ctx, probeAfter) {
 	}
+}
+
+// declineIfBehind spares a replica that waits for a copy a claim for each request, and the request the wait for its failure.
+func (m *Manager) declineIfBehind(id app.ID) error {
+	if ahead := m.Groups.Ahead(directory.GroupID(id)); ahead != 0 {
+		return declined(&group.Behind{Node: ahead})
+	}
+	return nil
 }
 
 // declineUnlessCatchingUp does not send a request elsewhere if its claim has only waited for a replica

@@ -72,6 +72,9 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 		}
 		return nil, got, err
 	}
+	if err := m.declineIfBehind(ask.ID); err != nil {
+		return nil, reply{}, err
+	}
 	if ask.Wake == "" {
 		return &state, reply{}, nil
 	}

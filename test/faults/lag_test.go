@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -70,6 +71,37 @@ func TestTakeoverWithALaggingFollower(t *testing.T) {
 	l.lagging.Signal(syscall.SIGCONT)
 	l.readSince(time.Now(), l.other)
 	l.checkPatched()
+}
+
+func TestAFollowerThatWaitsForACopyDoesNotClaimForEachRequest(t *testing.T) {
+	t.Parallel()
+	const requests = 40
+	l := startLaggard(t)
+	patching := l.Arm(l.lagging, "replica.patching", "wait")
+	l.home.Kill()
+	l.lagging.Signal(syscall.SIGCONT)
+	reads := []func() (view, bool){l.beginRead(l.other)}
+	l.Eventually("the follower is sent what it has missed", func() bool {
+		reads = append(reads, l.beginRead(l.lagging))
+		return patching.Fired()
+	})
+	failedClaims := func() int {
+		log, err := os.ReadFile(l.lagging.LogPath())
+		require.NoError(t, err)
+		return len(regexp.MustCompile("without a seal.*replica is behind").FindAll(log, -1))
+	}
+	before, began := failedClaims(), time.Now()
+	for range requests {
+		reads = append(reads, l.beginRead(l.lagging))
+		time.Sleep(50 * time.Millisecond)
+	}
+	claims, seconds := failedClaims()-before, int(time.Since(began)/time.Second)
+	require.LessOrEqual(t, claims, seconds+2, "a leader's word holds for a second")
+	patching.Release()
+	for _, read := range reads {
+		read()
+	}
+	l.read(l.lagging)
 }
 
 func TestRestartKeepsTheCacheHoweverLongAFollowerLags(t *testing.T) {

@@ -135,7 +135,7 @@ func Next(f Facts, tried Tried) Move {
 		return Move{Step: AskLower, Rounds: []Round{inTurn(f.others(), Terms{Above: f.Self})}}
 	case !tried.isPast(ServeHere):
 		return Move{Step: ServeHere}
-	case f.Want != Wake && tried[ServeHere] != Leaving, tried[AskWitness] == Silent:
+	case f.Want != Wake && tried[ServeHere] != Leaving && f.Ahead == 0, tried[AskWitness] == Silent:
 		return Move{Step: Refuse}
 	case !tried.isPast(AskWitness) && unwitnessed && f.Want == Wake:
 		return Move{Step: AskWitness, Rounds: f.around(false, PatienceAsleep)}

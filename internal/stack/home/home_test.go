@@ -33,6 +33,7 @@ func TestTheStepsOfASearch(t *testing.T) {
 		"the owner tries itself first":    {Facts{Want: Wake, Owner: 2, Sealed: true}, nil, []Step{ServeHere, FallBackHolder, FallBackAny, Refuse}},
 		"a verb is not passed on":         {Facts{Want: Enter, Owner: 2, Sealed: true}, nil, []Step{ServeHere, Refuse}},
 		"unless this node leaves":         {Facts{Want: Enter, Owner: 2}, map[Step]Refusal{ServeHere: Leaving}, []Step{ServeHere, FallBackAny, Refuse}},
+		"or is behind":                    {Facts{Want: Enter, Owner: 2, Ahead: 3}, nil, []Step{ServeHere, FallBackAny, Refuse}},
 		"a boot comes last":               {Facts{Want: Look, Owner: 1, Sealed: true}, nil, []Step{AskOwner, AskHolders, AskLower, ServeHere, Refuse}},
 		"an owner that leaves has sealed": {Facts{Want: Look, Owner: 1}, map[Step]Refusal{AskOwner: Leaving}, []Step{AskOwner, CatchUp, AskLower, ServeHere, Refuse}},
 		"a former replica is not asked":   {Facts{Want: Look, Owner: 4, HasImages: true, Sealed: true}, nil, []Step{ServeHere, Refuse}},

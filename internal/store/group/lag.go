@@ -18,6 +18,12 @@ func (h *Host) CatchingUp(id ID) (some bool) {
 	return some
 }
 
+// Ahead returns a node whose copy this replica is known to need before it could lead, or 0. It asks nobody.
+func (h *Host) Ahead(id ID) (node peer.ID) {
+	h.useLoaded(id, func(c *core.Core) { node = c.Ahead() })
+	return node
+}
+
 func (h *Host) useLoaded(id ID, call func(*core.Core)) {
 	if s := h.find(id); s != nil {
 		(&Handle{slot: s}).use(call)

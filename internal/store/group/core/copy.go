@@ -29,6 +29,22 @@ const (
 	installTime = 5 * time.Second
 )
 
+// gap is a leader's word that this replica lacks committed entries, which only a copy can bring.
+type gap struct {
+	leader  peer.ID
+	upTo    uint64
+	heardAt time.Time
+}
+
+// Ahead returns the leader whose copy this replica needs before it could lead, or 0. A leader with a caller repeats that with
+// each tick, so older word is dropped: that leader may be gone, and a campaign finds the next.
+func (c *Core) Ahead() peer.ID {
+	if c.state.Commit >= c.gap.upTo || c.now.Sub(c.gap.heardAt) > 5*maxBusyTick {
+		return 0
+	}
+	return c.gap.leader
+}
+
 // MaxDiffEntries bounds how far back a diff reaches. A salvaged log leaps further, since
 // its history may differ from the one that other replicas have applied.
 const MaxDiffEntries = 1 << 31

@@ -112,6 +112,7 @@ type Core struct {
 	leaderPinned bool
 	campaign     campaign
 	doubt        Doubt
+	gap          gap
 	reign        *reign // nil unless this replica leads
 
 	writes     writes

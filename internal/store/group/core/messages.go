@@ -72,7 +72,7 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 		at := m.GetSnapshot().GetMetadata()
 		// Raft answers by itself when the log reaches that far after all.
 		if current && at.GetIndex() > c.state.Commit && !c.log.has(wal.Position{Term: at.GetTerm(), Index: at.GetIndex()}) {
-			c.notices.CopyFrom = from
+			c.notices.CopyFrom, c.gap = from, gap{from, at.GetIndex(), c.now}
 			c.endCampaign(&Behind{Node: from})
 			return
 		}
