@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/format"
+	"tidewell/internal/stack/ledger"
+	"tidewell/internal/store/room"
+	"tidewell/internal/wait"
+)
+
+const (
+	// A release's files are checked this often while they are current, and when they boot or fail to.
+	checkBundleEvery, checkFailingBundleEvery = 24 * time.Hour, time.Minute
+	// bootWaitsForCheck keeps a large release, or a busy disk, from costing the requests that wait for the boot.
+	bootWaitsForCheck = time.Second
+	// poolAfter lets a deploy end before its files are pooled.
+	poolAfter = 2 * time.Second
+)
+
+// fetchBundle waits for room on a short disk that the stack can do without. A wake here would fetch the files itself.
+func (n *node) fetchBundle(id app.ID, release app.Release) {
+	const roomLook = 10 * time.Second
+	for self := n.cluster.Peers.Self(); room.IsShort(0, n.cluster.DiskFree(self)) && n.stacks.IsOutvoted(id, self); {
+		if !wait.For(n.ctx, roomLook) || n.stacks.IsGone(id) {
+			return
+		}
+	}
+	if _, err := n.bundles.Ensure(n.ctx, release.Bundle, n.stacks.Replicas(id)); err != nil && n.ctx.Err() == nil {
+		n.logger.Warn("release files are not here yet", "stack", id, "version", release.Version, "error", err)
+	} else if err == nil && release.Static != "" {
+		_, _ = n.bundles.Listing(n.ctx, release.Bundle) // ahead of the first request, which tries again
+	}
+}
+
+func (n *node) poolSoon(id app.ID) {
+	if wait.On(n.ctx, n.wired) == nil && wait.For(n.ctx, poolAfter) {
+		state, _ := n.stacks.Peek(id)
+		n.poolBundles(id, state.State)
+	}
+}
+
+// poolBundles waits for level 7, after which the stack's replicas cannot go back to a release that would not read the result.
+func (n *node) poolBundles(id app.ID, state ledger.State) {
+	if state.Level < format.Seven {
+		return
+	}
+	for _, release := range state.AllReleases() {
+		if err := n.bundles.Pool(n.ctx, release.Bundle); err != nil && n.ctx.Err() == nil {
+			n.logger.Warn("release files keep their own copies of packages", "stack", id, "version", release.Version, "error", err)
+		}
+	}
+}
+
+// checkBeforeBoot is host.Options.CheckFiles. A long check goes on beside the boot.
+func (n *node) checkBeforeBoot(ctx context.Context, id app.ID, release app.Release) {
+	if !wait.Closed(n.wired) || n.bundles.ArrivedWithin(release.Bundle, checkFailingBundleEvery) {
+		return
+	}
+	checking, done := context.WithTimeout(ctx, bootWaitsForCheck)
+	go func() {
+		defer done()
+		n.mendBundle(id, release, checkFailingBundleEvery)
+	}()
+	<-checking.Done()
+}
+
+// mendBeforeCopy is host.Options.MendFiles.
+func (n *node) mendBeforeCopy(ctx context.Context, id app.ID, release app.Release) error {
+	if err := wait.On(ctx, n.wired); err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- n.tryToMend(id, release, 0) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// bootFailed is host.Options.BootFailed.
+func (n *node) bootFailed(id app.ID, release app.Release) {
+	if wait.On(n.ctx, n.wired) == nil {
+		n.mendBundle(id, release, checkFailingBundleEvery)
+	}
+}
+
+func (n *node) mendBundle(id app.ID, release app.Release, maxAge time.Duration) {
+	_ = n.tryToMend(id, release, maxAge) // which has logged it
+}
+
+func (n *node) tryToMend(id app.ID, release app.Release, maxAge time.Duration) error {
+	mended, err := n.bundles.Mend(n.ctx, release.Bundle, n.stacks.Replicas(id), maxAge)
+	if len(mended) > 0 {
+		n.host.Mended(release.Bundle)
+		n.logger.Warn("release files were damaged, and are mended", "stack", id, "version", release.Version, "count", len(mended), "first", mended[0])
+	}
+	if err != nil && n.ctx.Err() == nil {
+		n.logger.Error("release files could not be checked or mended", "stack", id, "version", release.Version, "error", err)
+	}
+	return err
+}
+
+// checkBundles finds the damage that stops no boot, and pools what is not yet. It leaves to the next sweep what it has no time for.
+func (n *node) checkBundles() {
+	began := time.Now()
+	for _, id := range n.stacks.Held() {
+		state, _ := n.stacks.Peek(id)
+		if release, ok := state.Release(); ok && time.Since(began) < sweepEvery && !n.bundles.ArrivedWithin(release.Bundle, checkBundleEvery) {
+			n.mendBundle(id, release, checkBundleEvery)
+		}
+		if time.Since(began) < sweepEvery {
+			n.poolBundles(id, state.State)
+		}
+	}
+}
