@@ -128,6 +128,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [excusing-starvation](design/excusing-starvation.md) | Why a missed deadline is excused only by time that the run's own processes lost, and three more gaps in the tests. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
 | Tests and measurements | [fleet-share](design/fleet-share.md) | `fleet-share` gives each node a fleet's share of sleepers, awake stacks and names, on one machine or many, and slow requests keep their evidence. Stands: yes. |
+| Tests and measurements | [manual](design/manual.md) | The README, the manual and the changelog went from 54,000 words to about half, by giving each fact one place. Stands: yes. |
 | Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |
@@ -241,7 +242,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
-| [renewed-image-meets-old-library](bugs/open/renewed-image-meets-old-library.md) | C3 | After a package update, a stack that was renewed can boot at its next wake, with an empty cache. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
@@ -672,6 +672,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unreadable-state-file](bugs/fixed/unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint was never mended. | fixed |
 | [full-node-own-files](bugs/fixed/full-node-own-files.md) | C3 | A node with a full disk could not start or be drained, and made `recover` refuse for the whole cluster | fixed |
 | [full-node-stops-drains](bugs/fixed/full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | fixed |
+| [renewed-image-meets-old-library](bugs/fixed/renewed-image-meets-old-library.md) | C3 | After a package update, a stack that was renewed could boot at its next wake, or be renewed onto the former files | fixed |
 | [command-blocks-hand-over](bugs/fixed/command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache. | fixed |
 | [drain-damaged-image](bugs/fixed/drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang. | fixed |
 | [file-reader-blocks-close](bugs/fixed/file-reader-blocks-close.md) | C4 | An app that moved memory over a mapped file and exited, just after a wake, never started again. | fixed |
