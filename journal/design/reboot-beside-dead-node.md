@@ -70,6 +70,13 @@ It refuses if its own disk is in doubt, or if its log has both steps of a change
 
 A rebooted replica of a pair trusts its partner's word on the members. That holds through a promotion: the partner must store the second step, which tells it that the first is committed, and the same write names the third voter.
 
+## A demotion that is cut short
+
+If the leader fell between the two changes, a group with no other node to recruit stayed a pair without a learner, and `remove` of one of the two then did not suffice. A test that drops the voter by hand showed it every time.
+Repair now gives such a pair a learner: a neighbour that is down, and would be its best third voter. The log does not say who was dropped, and in a cluster of three there is no choice. Another node costs only a whole copy when it returns.
+
+Raft could demote in one joint change, which would leave nothing to finish. But the log's header would have to store the learners-to-be, and a release that reloads in between would forget them and disagree about the members.
+
 ## Wrong guesses
 
 - A stop first demoted a voter as soon as it was listed as down. `TestRestartKeepsTheCacheHoweverLongAFollowerLags` then failed: a follower was paused for 10 s, the home stopped, and the follower's return no longer made a quorum. A stop now spares one that has been listed for under 12 s, which is about 20 s of silence. The table's last column was drawn without that delay.

@@ -1,6 +1,6 @@
 # A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, in [the check of `1bb02dc5`](../../runs/promises-at-1bb02dc5.md). It showed once.
 
@@ -9,6 +9,13 @@ Ten seconds later one of those zones lost power. Repair had not yet separated tw
 
 **Cause.** From the logs: separate zones are [only a preference](../../../docs/cluster.md#placement), so a drain takes any node that is up. `stacks_in_one_zone` counts such apps, but nobody is told to look at it after a drain.
 
-**Not tried.** A drain could wait a little for a node that has only just gone, or end only once its replicas are as separate as they were.
+By reading there were two ways: the paused node was listed as down, or it failed one call and was passed over for a minute.
 
-**Test.** None yet. The checker reports the outage under `takeover`, since it takes a zone to hold one replica of a stack.
+**Fix.** A drain that would crowd a zone or a machine waits for a better node that is down, until that is given up after `--repair-after`, and its progress names the node. It waited as long for a fellow voter already.
+A better node that is listed as up but silent is tried eight times, over about 45 s, so that a cut link does not hold the drain for ever.
+
+**Not chosen.** To crowd first and end the drain once the replicas are apart again copies twice, and is exposed meanwhile.
+
+**Left.** A drain of a zone's last node, or of its last with room, still crowds the others, and only `stacks_in_one_zone` says so.
+
+**Test.** `TestADrainWaitsForTheOtherNodeOfItsZone` in `internal/cluster`.

@@ -19,6 +19,14 @@ That work also skipped unchanged blocks and read ahead. Neither was needed for t
 
 **Tests.** `TestWhenACheckpointIsDue` in `internal/store/volume`, and `TestADatabaseSleepsAmidItsCheckpoints` in `internal/host`.
 
+## A replica that waits for a copy
+
+A search asks the former home and the replica with the lower ID first. If that one needed a diff, each request began a claim there, which failed at the leader's next tick: 21 claims for 40 requests in 2 s.
+The replica now remembers the leader's word for a second, and declines at once: no claim in the same test. A verb goes to the replica that is ahead too, where it was refused.
+The word lapses because that leader may die, and only a campaign finds the next.
+
+**Test.** `TestAFollowerThatWaitsForACopyDoesNotClaimForEachRequest` in `test/faults`. The nodes' random IDs decide who is asked first, so without the fix it failed one run of two. A first test, in the simulation, showed nothing: its slow disk also silenced the follower.
+
 ## Still open
 
 With the home dead, nothing can commit until the second replica has what it missed, since a write must be on two disks. After an import of 4 GB that took 14.5 s.

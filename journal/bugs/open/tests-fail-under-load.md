@@ -113,4 +113,5 @@ With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp
 
 **At `a12162ba`,** with a load near 100 and about a fifth of the time stolen, two failed once each, and neither was reproduced.
 `TestPointsAndRewindsHoldUnderFaults` saw a stack silent for 14.1 s through two losses of power and a partition, of which 4.0 were starved. Meanwhile another stack was tried many times a second on a replica that was behind.
-In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never showed the stopped voter as demoted. It then passed 30 of 30 times. By reading, that is a race in the product: a demotion drops the voter and then enrols it as a learner, and nothing repeats the second step if it fails.
+In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never showed the stopped voter as demoted. It then passed 30 of 30 times. By reading, that is a race in the product: a demotion drops the voter and then enrols it as a learner, and nothing repeated the second step if it failed.
+Both are mended: [the demotion](../../design/reboot-beside-dead-node.md#a-demotion-that-is-cut-short) and [the replica that was behind](slow-takeover.md#a-replica-that-waits-for-a-copy). What the silent stack itself waited for is not known.
