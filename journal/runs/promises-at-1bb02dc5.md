@@ -36,8 +36,8 @@ Nor does it judge `db upgrade`, probes and timed work, builds, HTTPS, limits, cl
 
 | Miss | Evidence | Verdict |
 |---|---|---|
-| All of `restarts`, and 33 of `planned`: one burst | A zone stopped while a replica moved within it | [A bug](../bugs/open/zone-stop-meets-move.md) |
-| Outages of 21 and 14 s | A drain had left two replicas in the zone that then lost power. They ended with its return | [A bug](../bugs/open/drain-crowds-zone.md) |
+| All of `restarts`, and 33 of `planned`: one burst | A zone stopped while a replica moved within it | [A bug](../bugs/fixed/zone-stop-meets-move.md) |
+| Outages of 21 and 14 s | A drain had left two replicas in the zone that then lost power. They ended with its return | [A bug](../bugs/fixed/drain-crowds-zone.md) |
 | Three of 11 to 15 s | Two kills 10 s apart, one of them in a deploy. Starved for three quarters of each, with a steal of 13% | Starvation |
 | Two of 10 and 11 s in restarts, two of 11 and 12 s after all nodes lost power, and one refusal in a drain | Starved for 71 to 79% of each | Starvation |
 | One of 10.6 s in `demote` | The other voter was killed before the demoted node had its vote back, and was away for 3.7 s of it | Allowed |
@@ -45,7 +45,7 @@ Nor does it judge `db upgrade`, probes and timed work, builds, HTTPS, limits, cl
 
 With no fault in force, `faults` had 132 waits of over 0.5 s. 106 met a drain, a deploy, a move, a sleep, a flood or a wake. In the other 26, tasks waited for a processor 57 to 83% of the time.
 The longest of those, 4.2 s, was a client's own slow upload, which the checker takes for an outage. The next, 3.3 s, left nothing in the logs. All 65 in `kinds` met an order or a wake.
-210 moves failed with "a request cancelled the sleep". Most met a session or a slow request, as the manual allows. [One more cause](../bugs/open/move-to-own-home-fails.md) was found by hand.
+210 moves failed with "a request cancelled the sleep". Most met a session or a slow request, as the manual allows. [One more cause](../bugs/fixed/move-to-own-home-fails.md) was found by hand.
 
 ## Earlier releases
 
