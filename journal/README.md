@@ -259,7 +259,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [common-apps-fail-at-first](bugs/open/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | open |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
 | [deploy-stalls-rq-scheduler](bugs/open/deploy-stalls-rq-scheduler.md) | C | A new release can hold up RQ's delayed jobs for about a quarter of an hour. | open |
-| [drain-crowds-zone](bugs/open/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
