@@ -88,6 +88,14 @@ func InBundle(folder string, ownRoot bool) string {
 	return strings.TrimPrefix(folder, "/")
 }
 
+// Dir returns the working folder of the release's programs.
+func (r Release) Dir() string {
+	if r.OwnRoot {
+		return path.Join("/", r.WorkDir)
+	}
+	return CodeDir
+}
+
 // InTemp reports whether a folder lies beneath TempDir.
 func InTemp(folder string) bool { return strings.HasPrefix(folder, TempDir+"/") }
 

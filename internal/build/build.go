@@ -158,10 +158,11 @@ func (b *Builder) runSteps(ctx context.Context, steps []plan.Step, spec host.Bui
 		}
 		fmt.Fprintf(spec.Output, "--> %s: %s\n", step.Title, spec.Argv[len(spec.Argv)-1])
 		began := time.Now()
-		err := b.host.Build(ctx, confine(spec, step))
+		var printed stepOutput
+		err := b.host.Build(ctx, printed.follow(confine(spec, step)))
 		if errors.Is(err, host.ErrBuildExited) {
 			w.keeps = true
-			return fmt.Errorf("%s: %w: %s", step.Title, err, adviceFor(spec, step))
+			return fmt.Errorf("%s: %w: %s%s", step.Title, err, adviceFor(spec, printed.fitAdvice(step)), printed.adviser.AfterError())
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", step.Title, err)
 		}

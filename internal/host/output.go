@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/host/advice"
+	"tidewell/internal/host/applog"
 )
 
 // outputPipe is a pipe whose write end goes to a tenant, and whose content the node
@@ -24,6 +28,8 @@ type outputPipe struct {
 	mu   sync.Mutex
 	sink io.WriteCloser // may be nil
 	echo io.Writer      // may be nil; dropped at its first error
+	// advise, if set, returns lines of the platform's to follow a piece of output in the echo.
+	advise func(piece []byte) []string
 }
 
 // tenantPipe returns a pipe that the tenant may open again as /dev/stdout or /dev/stdin.
@@ -82,10 +88,28 @@ func (o *outputPipe) deliver(text []byte) {
 	if o.sink != nil {
 		_, _ = o.sink.Write(text) // a log never fails
 	}
+	if o.advise != nil {
+		for _, note := range o.advise(text) {
+			text = fmt.Appendln(slices.Clip(text), note)
+		}
+	}
 	if o.echo != nil {
 		if _, err := o.echo.Write(text); err != nil {
 			o.echo = nil
 		}
+	}
+}
+
+// adviseIn has a program's errors explained, in the log and in the echo.
+func (o *outputPipe) adviseIn(log *applog.Log, adviser *advice.Adviser) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.advise = func(piece []byte) []string {
+		notes := adviser.Read(piece)
+		for _, note := range notes {
+			log.Printf("%s", note)
+		}
+		return notes
 	}
 }
 

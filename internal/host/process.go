@@ -16,6 +16,7 @@ import (
 	"tidewell/internal/engine/pager"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/trap"
+	"tidewell/internal/host/advice"
 	"tidewell/internal/host/furnish"
 	"tidewell/internal/host/link"
 	"tidewell/internal/host/sandbox"
@@ -127,6 +128,9 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	if err != nil {
 		cell.Close()
 		return nil, err
+	}
+	if p.isOfApp() {
+		output.adviseIn(in.log, advice.ForApp(advice.Place{Dir: p.Dir, OwnRoot: p.imageRoot != ""}))
 	}
 	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]func(){}, gone: make(chan struct{})}
 	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}

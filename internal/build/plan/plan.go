@@ -76,6 +76,9 @@ type Step struct {
 // BuildTitle is that of a step that runs the app's own build. All others fetch or prepare.
 const BuildTitle = "Build"
 
+// StaleLock is in the Advice that is given only if the step has complained of its lock file.
+const StaleLock = "is broken or out of date"
+
 const maxItems = 32
 
 // Check reports what no node could carry out.

@@ -13,10 +13,14 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/damage"
 	"tidewell/internal/host/service"
+	"tidewell/internal/wait"
 )
 
 // restartPatience is how long a restart waits for the current version's answer: it may be the cure for a hang.
 const restartPatience = 2 * time.Second
+
+// errorLogPatience is for an app that prints its error after it has answered.
+const errorLogPatience = 300 * time.Millisecond
 
 // deployProbe returns what the candidate's boot must pass. A release that runs although it fails that can still be restarted.
 func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
@@ -53,7 +57,9 @@ func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Wr
 		}
 	}
 	enough := c.enoughAfter(current, status)
-	if !inDoubt || c.release.Version == 1 || enough == service.Crashes {
+	if c.release.Version == 1 {
+		return c.tellOfBrokenPage(ctx, server, status, out)
+	} else if !inDoubt || enough == service.Crashes {
 		return nil
 	}
 	grade, objection := c.grade(ctx, enough)
@@ -71,6 +77,25 @@ func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Wr
 		server.HTTPProbe = service.GradeProbe(c.stack.App.HostName(), healthPath, least, &grade)
 	}
 	return c.start(ctx, server, out)
+}
+
+// tellOfBrokenPage has a first release go live whatever its front page gives, since variables and migrations may be yet to come.
+// The page is asked for only on a doubt, as it may count a visit: if the release was built here or is an image, or if its probe got a 500.
+func (c *Candidate) tellOfBrokenPage(ctx context.Context, server Program, probed int, out io.Writer) error {
+	if isBuilt := len(c.release.Path) > 0 || c.release.OwnRoot; out == nil || c.release.HealthPath != "" || !isBuilt && probed != http.StatusInternalServerError {
+		return nil
+	}
+	_, objection := c.grade(ctx, service.Serves)
+	if objection == nil {
+		return nil
+	} else if !wait.For(ctx, errorLogPatience) {
+		return context.Cause(ctx)
+	}
+	fmt.Fprintf(out, "The app may not work yet: %v. What it has printed is above, and `tidewell logs` has what follows.\n", objection)
+	if connected, _ := c.version.Probe(ctx, server.HTTPProbe); connected {
+		return nil
+	}
+	return c.start(ctx, server, out) // some apps exit at a page that they lack
 }
 
 // enoughAfter returns the grade that passes however well the current release does. No way back may be barred:

@@ -143,6 +143,9 @@ func (r *root) showSystem(shared, hidden []string, links map[string]string) {
 	for _, dir := range systemDirs {
 		r.show(dir, dir)
 	}
+	r.mkdir(FallbackDir)
+	r.write(FallbackDir+"/python", pythonFallback)
+	r.do("let python run", func() error { return os.Chmod(r.dir+FallbackDir+"/python", 0o755) })
 	r.showShared(shared, hidden, links)
 }
 

@@ -13,6 +13,12 @@ const (
 	JavaShim = "/.tidewell-jvm.so"
 )
 
+// FallbackDir has the programs that apps expect, and a node may lack. It comes last in PATH, and no image has it.
+const FallbackDir = "/.tidewell-bin"
+
+// pythonFallback is for Debian, which has no program of the plain name.
+const pythonFallback = "#!/bin/sh\nexec python3 \"$@\"\n"
+
 var (
 	//go:embed ruby_shim.rb
 	rubyShim string

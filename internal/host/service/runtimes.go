@@ -25,6 +25,9 @@ func archivesClasses(release app.Release) bool {
 	return slices.ContainsFunc(texts, archiveFlag.MatchString)
 }
 
+// unbuffered has Python write each line as it is printed. Into a pipe it would wait for 8 KB, and lose them at a stop.
+const unbuffered = "PYTHONUNBUFFERED"
+
 const requireNodeShim = "--require " + sandbox.NodeShim
 
 func takesNodeShim(ownOptions string, argv []string) bool {
@@ -59,6 +62,9 @@ func withRuntimeOptions(release app.Release) app.Release {
 		}
 	}
 	env := map[string]string{}
+	if _, isSet := release.ImageEnv[unbuffered]; !isSet {
+		env[unbuffered] = "1"
+	}
 	maps.Copy(env, release.Env)
 	for name, option := range options {
 		env[name] = strings.TrimSpace(own(name) + " " + option)

@@ -37,12 +37,14 @@ func TestEnvironmentOrder(t *testing.T) {
 	release := app.Release{
 		ImageEnv: map[string]string{"PORT": "1", "DATABASE_URL": "image", "PATH": "/image", "MODE": "image"},
 		Env:      map[string]string{"REDIS_URL": "user", "MODE": "user"},
+		Limits:   app.Limits{CPUs: 1},
 	}
 	s := Programs{}.Web(release, 8081)
 	require.ElementsMatch(t, []string{"XDG_CACHE_HOME=/tmp/.cache", "NPM_CONFIG_CACHE=/tmp/.npm", "BUN_INSTALL_CACHE_DIR=/tmp/.bun/install/cache",
 		"FORWARDED_ALLOW_IPS=127.0.0.1,::1,10.255.255.254,fdff:ffff:ffff::fe",
 		"PORT=8081", "DATABASE_URL=" + databaseURL, "PATH=/image", "MODE=user", "REDIS_URL=user", "HOME=/data", "LANG=C.UTF-8", "RUBYOPT=-r/.tidewell.rb",
-		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false", "JAVA_TOOL_OPTIONS=-agentpath:/.tidewell-jvm.so"}, s.Env)
+		"NODE_OPTIONS=--require /.tidewell.cjs", "ERL_AFLAGS=+c false", "PYTHONUNBUFFERED=1", "OMP_NUM_THREADS=1", "PYTHON_CPU_COUNT=1",
+		"JAVA_TOOL_OPTIONS=-agentpath:/.tidewell-jvm.so"}, s.Env)
 
 	release.Env["PORT"] = "80"
 	s = Programs{}.Web(release, 8081)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -56,12 +55,19 @@ func (p Programs) Web(release app.Release, port int) Service {
 
 // Command describes any command that runs with a release's files and environment.
 func (p Programs) Command(release app.Release, argv []string) Service {
-	env, dir := baseEnv(), path.Join("/", release.WorkDir)
+	env := baseEnv()
 	if !release.OwnRoot {
-		dir = sandbox.AppDir
-		env["PATH"] = p.PostgresBin + ":" + SystemPath
+		env["PATH"] = p.PostgresBin + ":" + SystemPath + ":" + sandbox.FallbackDir
 		env["LANG"] = "C.UTF-8"
 	}
+	limits := sandbox.Limits{
+		MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
+		CPUs:        release.Limits.CPUs,
+		Processes:   cmp.Or(release.Limits.Processes, app.DefaultProcesses),
+	}
+	// These are for what counts its affinity: nproc, OpenMP, OpenBLAS and later Pythons.
+	processors := strconv.Itoa(limits.Processors())
+	env["OMP_NUM_THREADS"], env["PYTHON_CPU_COUNT"] = processors, processors
 	maps.Copy(env, release.ImageEnv)
 	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
 	if release.ImageEnv[app.PlainDatabaseURL] != "" {
@@ -72,15 +78,11 @@ func (p Programs) Command(release app.Release, argv []string) Service {
 	trustProxy(env)
 	delete(env, "PORT") // only the server gets one
 	return Service{
-		User: "app",
-		Limits: sandbox.Limits{
-			MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
-			CPUs:        release.Limits.CPUs,
-			Processes:   cmp.Or(release.Limits.Processes, app.DefaultProcesses),
-		},
-		Argv: withoutIdleShell(argv),
-		Env:  envList(env),
-		Dir:  dir,
+		User:   "app",
+		Limits: limits,
+		Argv:   withoutIdleShell(argv),
+		Env:    envList(env),
+		Dir:    release.Dir(),
 	}
 }
 

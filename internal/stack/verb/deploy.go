@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/host/advice"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
@@ -123,12 +124,14 @@ func try(ctx context.Context, v stack.Visit, current, next app.Release, opts Dep
 		if !opts.Migrate || len(next.Migrate) == 0 {
 			return nil
 		}
-		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: out, Stderr: out})
+		adviser := advice.ForRelease(next)
+		both := adviser.Tee(out)
+		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: both, Stderr: both})
 		if err != nil {
 			return fmt.Errorf("run the release command: %w", err)
 		}
 		if status != 0 {
-			return fmt.Errorf("the release command exited with status %d; the app was not changed", status)
+			return fmt.Errorf("the release command exited with status %d; the app was not changed%s", status, adviser.AfterError())
 		}
 		return stack.Unavailable(v.Flush(ctx)) // the release must not outlast the files that it needs
 	})
