@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"path"
@@ -50,7 +51,7 @@ func (f *folder) firstPublished(top string, fits func(name string) bool) (found 
 func (f *folder) checkCopiedFolders(output string) error {
 	for _, top := range []string{"public", "static"} {
 		if name := f.firstPublished(top, runsOnServers.MatchString); name != "" {
-			return f.siteOrServer(fmt.Sprintf("the site's build would publish the source of %q", name), output)
+			return cmp.Or(f.checkIsBuildable(), f.siteOrServer(fmt.Sprintf("the site's build would publish the source of %q", name), output))
 		}
 	}
 	return nil

@@ -65,7 +65,10 @@ func Parse(data []byte) (Procfile, error) {
 		}
 		seen[kind] = true
 	}
-	if file.Web == "" {
+	if file.Web == "" && len(file.Others) > 0 {
+		return Procfile{}, errors.New(`no "web" line: add one, as in "web: node server.js". Workers run beside a server, so if the app has no pages, ` +
+			`add "web: python3 -m http.server $PORT --directory /dev/null", which serves nothing`)
+	} else if file.Web == "" {
 		return Procfile{}, errors.New(`no "web" line: add one, as in "web: node server.js"`)
 	}
 	return file, nil
