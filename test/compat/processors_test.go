@@ -13,6 +13,7 @@ import (
 
 // counter answers with the processors that each runtime counts.
 const counter = `const os = require("os"), { execSync } = require("child_process");
+require("fs").openSync("/sys/devices/system/cpu/online"); // which must not keep it from waking
 const others = ["nproc", "getconf _NPROCESSORS_ONLN", "python -c 'import os; print(os.cpu_count())'", "ruby -e 'require %(etc); p Etc.nprocessors'"];
 const counts = () => [os.cpus().length, os.availableParallelism(), ...others.map((line) => Number(execSync(line)))];
 require("http").createServer((request, response) => response.end(counts().join(" ") + " ")).listen(process.env.PORT);

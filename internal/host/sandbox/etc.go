@@ -59,8 +59,11 @@ func nameUser(passwd, group *os.File, t Tenant) error {
 	}
 	_, passwdErr := passwd.WriteString(withAccounts(t.ImageRoot, "passwd", "root:x:0:0::/:/bin/false", "nobody:x:65534:65534::/:/bin/false", fmt.Sprintf("%s:x:%d:%[2]d::%s:/bin/sh", t.User, t.UID, home)))
 	_, groupErr := group.WriteString(withAccounts(t.ImageRoot, "group", "root:x:0:", "nogroup:x:65534:", fmt.Sprintf("%s:x:%d:", t.User, t.UID)))
-	times := []unix.Timeval{{Sec: ownFileTime.Unix()}, {Sec: ownFileTime.Unix()}}
-	return errors.Join(passwdErr, groupErr, unix.Futimes(int(passwd.Fd()), times), unix.Futimes(int(group.Fd()), times))
+	return errors.Join(passwdErr, groupErr, dateAsOwn(passwd), dateAsOwn(group))
+}
+
+func dateAsOwn(file *os.File) error {
+	return unix.Futimes(int(file.Fd()), []unix.Timeval{{Sec: ownFileTime.Unix()}, {Sec: ownFileTime.Unix()}})
 }
 
 // withAccounts returns passwd or group: the sandbox's lines, and those of an image. A name's first line counts, and the tenant's is the last of own.

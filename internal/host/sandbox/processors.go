@@ -54,16 +54,19 @@ func (r *root) coverProcessors() (list *os.File) {
 	return list
 }
 
-// showProcessors shortens that list, before the cell has a tenant.
+// showProcessors shortens that list and closes it, before the cell has a tenant.
 func (c *Cell) showProcessors(count int) error {
-	if c.processors == nil || count == len(nodeProcessors) {
+	if c.processors == nil {
 		return nil
 	}
-	written, err := c.processors.WriteAt([]byte(inRanges(nodeProcessors[:count])), 0)
-	if err != nil {
-		return err
+	defer c.processors.Close()
+	if count < len(nodeProcessors) {
+		written, err := c.processors.WriteAt([]byte(inRanges(nodeProcessors[:count])), 0)
+		if err := cmp.Or(err, c.processors.Truncate(int64(written))); err != nil {
+			return err
+		}
 	}
-	return c.processors.Truncate(int64(written))
+	return dateAsOwn(c.processors)
 }
 
 // inRanges writes rising numbers as Linux does: 0-3,8.
