@@ -43,6 +43,8 @@ A deploy also follows redirects within the app: up to nine, to the same host or 
 Without a health path, a release waits for any answer but a gateway's error to `PROBE /tidewell-probe`, which no route takes, or else to `GET /`. Other boots wait only for the port.
 A later release with new files, or whose answer was a 500, then gets `GET /`. If that gives no answer, 400, 500 or a 503 without `Retry-After`, the current release is booted to compare, and the new one must do no worse.
 
+A first release that was built, or is an image, gets `GET /` too, but [only to tell of a failure](first-deploys.md#a-first-page-that-fails).
+
 A `restart` of a version that fails its check as it runs is checked like any other boot. Every check has `User-Agent: Tidewell health check`.
 
 ## Which requests count as checks, and what bars a rollback

@@ -1,6 +1,6 @@
 # Some common apps do not work as they are first deployed, and nothing says what to add.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** testers, who are models. Each of these still showed at `1bb02dc5`.
 
@@ -14,4 +14,6 @@ Status: open. Rank C.
 | Starts with `node --env-file=.env` | The file was left out |
 | Has `web: python app.py` and no packages | There is only `python3` |
 
-**Test.** None in the project.
+**Fix.** Each now works, or `deploy` says what to add: [the design](../../design/first-deploys.md).
+
+**Test.** `TestAFirstDeploySaysWhatToAdd`, `TestEachRuntimeCountsTheProcessorsThatTheAppMayUse`, `TestPrintedLinesReachTheLogAtOnce`, and `first_deploy_test.go` in `internal/user/detect`.
