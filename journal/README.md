@@ -140,6 +140,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
 | The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
 | The cluster and its front | [evening-in-flight](design/evening-in-flight.md) | Images are weighed as they arrive, no replica is evened out while its stack gets a standby, and the taker of a move has the last word. Stands: yes, but only a model has measured it. |
+| The cluster and its front | [first-deploys](design/first-deploys.md) | An app is shown the processors that its limits can use, and errors that the platform's rules cause are explained from the app's own output. |
 | The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
@@ -256,7 +257,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [common-apps-fail-at-first](bugs/open/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | open |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
 | [drain-crowds-zone](bugs/open/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
@@ -769,6 +769,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cache-bars-second-rewind](bugs/fixed/cache-bars-second-rewind.md) | C | A second rewind was refused for the size of Redis. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
+| [common-apps-fail-at-first](bugs/fixed/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | fixed |
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
 | [crashes-pile-up-workers](bugs/fixed/crashes-pile-up-workers.md) | C | Each crash of a server left another set of workers running. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
