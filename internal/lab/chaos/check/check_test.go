@@ -278,6 +278,10 @@ func TestEachViolationIsReportedUnderItsPromise(t *testing.T) {
 		"an app that boots again after its deploy's entry was lost": {func(s *script) { s.bootAfterDeployBesideFault("n2", "timeout") }, nil},
 		"an app that boots after a deploy that failed by itself":    {func(s *script) { s.bootAfterDeployBesideFault("n0", "timeout") }, broken(check.MemoryKept)},
 		"an app that boots while other stacks' nodes are away":      {func(s *script) { s.bootAfterDeployBesideFault("n2", "") }, broken(check.MemoryKept)},
+		"an app that boots after a deploy whose entry's clock jumped": {func(s *script) {
+			s.bootAfterDeployBesideFault("n2", "timeout")
+			s.Faults[0].Kind = history.ClockJump
+		}, broken(check.MemoryKept, check.Orders)},
 		"a move that another platform cannot take": {func(s *script) {
 			o := s.move()
 			o.Error, o.Unlike = "the images cannot run there", true

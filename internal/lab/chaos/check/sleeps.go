@@ -34,7 +34,9 @@ func checkMemoryKept(r *run, v *Verdict) {
 // A fault cuts a deploy off even if it takes only the node that was called, which may hold no replica.
 func (r *run) cutDeploys(stack string) (spans []history.Span) {
 	for _, o := range r.Orders {
-		tookEntry := func(f *history.Fault) bool { return f.Overlaps(o.Span) && slices.Contains(f.Nodes, o.Via) }
+		tookEntry := func(f *history.Fault) bool {
+			return f.Overlaps(o.Span) && f.Kind != history.ClockJump && slices.Contains(f.Nodes, o.Via)
+		}
 		if o.Target == stack && (o.Cut || o.Error != "" && slices.ContainsFunc(r.Faults, tookEntry)) {
 			spans = append(spans, history.Span{Start: o.Start, End: o.End.Add(arrivalTime)})
 		}
