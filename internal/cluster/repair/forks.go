@@ -10,11 +10,11 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
@@ -141,20 +141,13 @@ func (r *Repairer) announced(wanted func(group.Fork) bool) (forks []Fork) {
 func (r *Repairer) ForksAndTails(ctx context.Context) []Fork {
 	var mu sync.Mutex // guards forks
 	forks := r.Forks()
-	var calls errgroup.Group
-	calls.SetLimit(censusParallel)
-	for _, node := range r.upNodes() {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
-			defer cancel()
-			kept, _ := peer.Call[[]group.Fork](ctx, r.Members.Peers, node.ID, forksCall, struct{}{})
-			mu.Lock()
-			defer mu.Unlock()
-			forks = appendForks(forks, node.ID, kept, func(f group.Fork) bool { return f.Kind == group.Tail })
-			return nil
-		})
-	}
-	_ = calls.Wait()
+	_ = askEach(ctx, placement.IDs(r.upNodes()), func(ctx context.Context, node peer.ID) error {
+		kept, _ := peer.Call[[]group.Fork](ctx, r.Members.Peers, node, forksCall, struct{}{})
+		mu.Lock()
+		defer mu.Unlock()
+		forks = appendForks(forks, node, kept, func(f group.Fork) bool { return f.Kind == group.Tail })
+		return nil
+	})
 	return sortForks(forks)
 }
 

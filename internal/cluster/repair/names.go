@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/cluster/placement"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
 )
@@ -73,25 +74,15 @@ func (r *Repairer) FindNameless(ctx context.Context, stranded []Stranded) ([]app
 func (r *Repairer) heldAnywhere(ctx context.Context) map[group.ID]bool {
 	var mu sync.Mutex // guards all
 	all := map[group.ID]bool{}
-	var calls errgroup.Group
-	calls.SetLimit(censusParallel)
-	for _, node := range r.Members.All() {
-		if !r.isUp(node.ID) {
-			continue
+	_ = askEach(ctx, placement.IDs(r.upNodes()), func(ctx context.Context, node peer.ID) error {
+		held, _ := peer.Call[[]group.ID](ctx, r.Members.Peers, node, heldCall, struct{}{})
+		mu.Lock()
+		defer mu.Unlock()
+		for _, id := range held {
+			all[id] = true
 		}
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
-			defer cancel()
-			held, _ := peer.Call[[]group.ID](ctx, r.Members.Peers, node.ID, heldCall, struct{}{})
-			mu.Lock()
-			defer mu.Unlock()
-			for _, id := range held {
-				all[id] = true
-			}
-			return nil
-		})
-	}
-	_ = calls.Wait()
+		return nil
+	})
 	return all
 }
 

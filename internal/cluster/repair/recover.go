@@ -143,35 +143,28 @@ func (r *Repairer) takeCensus(ctx context.Context, nodes []peer.ID, groups ...gr
 	var mu sync.Mutex // guards c
 	c := census{replicas: map[group.ID]map[peer.ID]group.Standing{}, removed: r.Members.Removals()}
 	req := censusRequest{Removed: c.removed, Groups: groups}
-	var calls errgroup.Group
-	calls.SetLimit(censusParallel)
-	for _, node := range nodes {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
-			defer cancel()
-			held, err := map[group.ID]group.Standing{}, peer.ErrUnreachable
-			if r.isUp(node) {
-				if held, err = peer.Call[map[group.ID]group.Standing](ctx, r.Members.Peers, node, censusCall, req); err != nil {
-					r.Logger.Warn("a node that is up did not say what it holds", "node", r.nameOf(node), "error", err)
-				}
+	_ = askEach(ctx, nodes, func(ctx context.Context, node peer.ID) error {
+		held, err := map[group.ID]group.Standing{}, peer.ErrUnreachable
+		if r.isUp(node) {
+			if held, err = peer.Call[map[group.ID]group.Standing](ctx, r.Members.Peers, node, censusCall, req); err != nil {
+				r.Logger.Warn("a node that is up did not say what it holds", "node", r.nameOf(node), "error", err)
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				c.silent = append(c.silent, node)
-				return nil
-			}
-			c.answering = append(c.answering, node)
-			for id, standing := range held {
-				if c.replicas[id] == nil {
-					c.replicas[id] = map[peer.ID]group.Standing{}
-				}
-				c.replicas[id][node] = standing
-			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			c.silent = append(c.silent, node)
 			return nil
-		})
-	}
-	_ = calls.Wait()
+		}
+		c.answering = append(c.answering, node)
+		for id, standing := range held {
+			if c.replicas[id] == nil {
+				c.replicas[id] = map[peer.ID]group.Standing{}
+			}
+			c.replicas[id][node] = standing
+		}
+		return nil
+	})
 	return c, ctx.Err()
 }
 

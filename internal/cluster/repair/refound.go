@@ -9,8 +9,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/cluster/peer"
@@ -120,25 +118,18 @@ func (r *Repairer) becomeMaker(ctx context.Context, shard directory.Shard) (riva
 func (r *Repairer) askOfMakers(ctx context.Context, shard directory.Shard, nodes []peer.ID) map[peer.ID]makers {
 	var mu sync.Mutex // guards heard
 	heard := map[peer.ID]makers{}
-	var calls errgroup.Group
-	calls.SetLimit(censusParallel)
-	for _, node := range nodes {
+	_ = askEach(ctx, nodes, func(ctx context.Context, node peer.ID) error {
 		if !r.isUp(node) {
-			continue
-		}
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
-			defer cancel()
-			if known, err := peer.Call[makers](ctx, r.Members.Peers, node, makersCall, shard); err == nil {
-				r.Directory.Announce(shard, known.Announced)
-				mu.Lock()
-				defer mu.Unlock()
-				heard[node] = known
-			}
 			return nil
-		})
-	}
-	_ = calls.Wait()
+		}
+		if known, err := peer.Call[makers](ctx, r.Members.Peers, node, makersCall, shard); err == nil {
+			r.Directory.Announce(shard, known.Announced)
+			mu.Lock()
+			defer mu.Unlock()
+			heard[node] = known
+		}
+		return nil
+	})
 	return heard
 }
 

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/peer"
@@ -72,23 +70,17 @@ func (r *Repairer) shardsOn(_ context.Context, id peer.ID) (map[group.ID]group.M
 func (r *Repairer) stacksOn(ctx context.Context, id peer.ID) (map[group.ID]group.Members, error) {
 	var mu sync.Mutex // guards found
 	found := map[group.ID]group.Members{}
-	var calls errgroup.Group
-	calls.SetLimit(censusParallel)
-	for _, node := range r.upNodes() {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, censusTimeout)
-			defer cancel()
-			shared, err := peer.Call[map[group.ID]group.Members](ctx, r.Members.Peers, node.ID, sharedCall, id)
-			if isUnserved(err) || !r.isUp(node.ID) {
-				return nil
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			maps.Copy(found, shared)
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
+	err := askEach(ctx, placement.IDs(r.upNodes()), func(ctx context.Context, node peer.ID) error {
+		shared, err := peer.Call[map[group.ID]group.Members](ctx, r.Members.Peers, node, sharedCall, id)
+		if isUnserved(err) || !r.isUp(node) {
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(found, shared)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	const pageSize = 500
