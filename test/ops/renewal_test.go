@@ -157,7 +157,7 @@ func TestASleeperThatWasLatelyUsedIsRenewedAsIfItWereAwake(t *testing.T) {
 	requireVisit(t, c, "lively", "", counters{1, 1, 1})
 	c.Tidewell("redis", "lively", "SET", "hold", "wait")
 	c.Sleep("lively")
-	update(t, runtimeFiles(t), c.Nodes...)
+	update(t, runtimeFiles(t)[:1], c.Nodes...) // all parts map libc. To copy Node too can take longer than the lull
 	visits := 1
 	for ; !strings.Contains(commandLines(c, "lively"), "boot.sh"); time.Sleep(2 * time.Second) {
 		var got counters
@@ -228,4 +228,34 @@ func TestAStackStaysOutdatedThoughItFallsAsleepDuringASurvey(t *testing.T) {
 	survey.Release()
 	next.Await()
 	require.True(t, c.Status("hello").Outdated)
+}
+
+func TestAVisitPutsOffASleepersRenewalHoweverLateItComes(t *testing.T) {
+	t.Parallel()
+	const lull = 4 * time.Second
+	c := startUpdatableWith(t, harness.Options{Nodes: 1, Faults: true, NodeFlags: []string{"--renew-within", (2 * lull).String()}})
+	c.Deploy("hello", harness.NodeApp(t, nil), "--idle", "1h")
+	requireVisit(t, c, "hello", "", counters{1, 1, 1})
+	c.Sleep("hello")
+	held := c.Arm(c.Nodes[0], "survey.peeked", "wait")
+	held.Await()
+	goOnTo := func(step string) {
+		next := c.Arm(c.Nodes[0], step, "wait")
+		held.Release()
+		next.Await()
+		held = next
+	}
+	update(t, runtimeFiles(t)[2:], c.Nodes...)
+	goOnTo("renewal.due")
+	time.Sleep(lull) // as other stacks' renewals would take
+
+	visited := time.Now().Truncate(time.Second)
+	requireVisit(t, c, "hello", "image", counters{2, 2, 2})
+	c.Sleep("hello")
+	goOnTo("renewal.woken")
+	require.GreaterOrEqual(t, time.Since(visited), lull)
+
+	c.GetPatiently(c.Live(), "hello", "/")
+	goOnTo("survey.peeked")
+	requireVisit(t, c, "hello", "", counters{4, 4, 4})
 }

@@ -74,7 +74,7 @@ func (r *renewer) survey(ctx context.Context) {
 		failpoint.HitFor(id.Name(), "survey.peeked")
 		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
-		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry, used: time.Unix(state.Usage.UsedUnix, 0)}
+		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry}
 		needs := r.Host.Needs(id, state.Sealed, release)
 		w.inFlux = wasInFlux || r.isInFlux(id) || len(r.waiting[id].parts) > 0 && r.hasMovedOn(id, wasAwake, state.State)
 		for _, name := range app.Parts {
@@ -157,8 +157,14 @@ func replacedAt(file kept.File, now time.Time) time.Time {
 
 // renewDue renews one stack at a time. Each boot and save takes its turn behind the node's wakes.
 func (r *renewer) renewDue(ctx context.Context) {
+	failpoint.Hit("renewal.due")
 	for _, id := range slices.Sorted(maps.Keys(r.waiting)) {
 		w, awake := r.waiting[id], r.Stacks.Active(id)
+		state, err := r.Stacks.Peek(id) // anew, since the renewals before this one may have taken minutes
+		if err != nil {
+			continue
+		}
+		w.used = time.Unix(state.Usage.UsedUnix, 0)
 		due := r.next(id, w, awake, time.Now())
 		if due == nothing {
 			continue
