@@ -21,6 +21,8 @@ const (
 	// A rest of up to smallRestBytes is copied beside the tear-down, and gets copyPatience beyond that.
 	smallRestBytes, copyPatience = 64 << 20, 500 * time.Millisecond
 	mostRounds                   = 8
+	// Stacks with up to leavingBytes in all are drafted at once. More would share the disk with the last copies, for which requests are held.
+	leavingBytes = 3 << 29
 )
 
 // draft fails only by leaving more to the save. Its drafts last until ctx ends.
@@ -44,6 +46,7 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 	defer cancel()
 	optional, cancel := context.WithTimeout(ctx, d.Within/2)
 	defer cancel()
+	s.awaitTurnToLeave(ctx, instance.ResidentBytes(), d.Within/4)
 	for round, lastBytes, writing := 1, int64(0), needed; round <= mostRounds && writing.Err() == nil; round, writing = round+1, optional {
 		var refused atomic.Bool
 		began := time.Now()
@@ -74,10 +77,29 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 	}
 }
 
-// copyBesideTearDown sends the sealed images after their drafts, and then the held requests. What end cuts short is left to the Keeper.
+// awaitTurnToLeave goes on without one after patience. The turn ends with the attempt, or after the tear-down and its copy.
+func (s *session) awaitTurnToLeave(attempt context.Context, bytes int64, patience time.Duration) {
+	waiting, cancel := context.WithTimeout(attempt, patience)
+	defer cancel()
+	turns, bytes := s.manager.leaving, min(bytes, leavingBytes)
+	if s.hasTurn.Load() || turns.Acquire(waiting, bytes) != nil {
+		return
+	}
+	s.hasTurn.Store(true)
+	context.AfterFunc(attempt, func() {
+		if s.Context().Err() != nil {
+			<-s.done
+		}
+		s.hasTurn.Store(false)
+		turns.Release(bytes)
+	})
+}
+
+// copyBesideTearDown sends the sealed images after their drafts, and then the held requests. What end cuts short is left to the Keeper,
+// as is the copy of a stack that stays: its held requests wait for the tear-down, and need none.
 func (s *session) copyBesideTearDown(state ledger.State) (end func()) {
 	m, to := s.manager, peer.ID(s.draftAt.Load())
-	if to == 0 || !s.view().Evicting || !m.Keeper.HasImages(s.ID, state) {
+	if view := s.view(); to == 0 || !view.Evicting || !view.Leaves || !m.Keeper.HasImages(s.ID, state) {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(m.ctx)

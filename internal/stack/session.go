@@ -46,6 +46,7 @@ type session struct {
 	restOver atomic.Pointer[chan struct{}] // see SleepOnceRested
 	yielder  atomic.Pointer[yielder]
 	drafting atomic.Bool
+	hasTurn  atomic.Bool   // to leave
 	draftAt  atomic.Uint64 // the peer.ID that lacks little of the next images, or 0
 	disk     diskWatch
 	kernel   kernelWatch

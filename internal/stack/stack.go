@@ -106,6 +106,7 @@ type Manager struct {
 	reading     singleflight.Group            // see awaitReadable
 	withdrawn   withdrawals
 	restRoom    restRoom
+	leaving     *semaphore.Weighted // see leavingBytes
 	headStarts  *semaphore.Weighted
 	lastID      atomic.Uint64 // of visits and orders
 	closing     atomic.Bool
@@ -126,7 +127,7 @@ func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), startedAt: time.Now(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
 	m.arrivals, _ = lru.New[uint64, time.Time](maxArrivals) // it fails only for a size below one
 	m.headStarts = semaphore.NewWeighted(mostHeadStarts)
-	m.restRoom = newRestRoom(m.Pace.MemoryBytes())
+	m.restRoom, m.leaving = newRestRoom(m.Pace.MemoryBytes()), semaphore.NewWeighted(leavingBytes)
 	m.silences = peer.NewSilences(m.Peers.Hear)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{

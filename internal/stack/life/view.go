@@ -17,6 +17,8 @@ type View struct {
 	KeptAwake string
 	// Evicting says that some visits are held for an order that none can cancel.
 	Evicting bool
+	// Leaves says that the next epoch is to begin on another node.
+	Leaves bool
 	// Forced says that an order waits which no visit can cancel, as that of a drain or a stop.
 	Forced bool
 	// Sleeping says that the stack is being saved or sealed, or holds all visits for that.
@@ -34,7 +36,7 @@ func (l *Life) View() View {
 	return View{
 		Phase: l.phase, Inside: l.visits.inside(), Waiting: l.visits.count[waiting], Entries: e.entries, LastUsed: later(e.lastUsed, e.lastNoise), LastVisited: visited, KeptAwake: e.keptAwake,
 		Evicting: held, Sleeping: held && e.eviction.door != ajar || Saving <= l.phase && l.phase <= Sealing || e.sealed,
-		Forced: slices.ContainsFunc(l.orders, (*order).evicts),
+		Leaves: l.absence.stopping || l.absence.handOver.order != 0, Forced: slices.ContainsFunc(l.orders, (*order).evicts),
 	}
 }
 
