@@ -1,10 +1,15 @@
 package stack
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"tidewell/internal/stack/epoch"
 )
 
 func TestRoundsGoOnOnlyWhileTheyShrink(t *testing.T) {
@@ -14,4 +19,33 @@ func TestRoundsGoOnOnlyWhileTheyShrink(t *testing.T) {
 	require.True(t, isWorthARound(1000*mb, 200*mb, time.Second))
 	require.False(t, isWorthARound(200*mb, 180*mb, time.Second), "the program keeps up")
 	require.False(t, isWorthARound(200*mb, 2*mb, time.Second))
+}
+
+func TestLargeStacksLeaveInTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience, large = time.Minute, leavingBytes * 2 / 3
+		m := &Manager{ctx: t.Context(), leaving: semaphore.NewWeighted(leavingBytes)}
+		newSession := func() *session {
+			s := m.newSession("shop.1", epoch.Bid{})
+			t.Cleanup(func() { close(s.done) })
+			return s
+		}
+		waitOf := func(attempt context.Context, s *session, bytes int64) time.Duration {
+			began := time.Now()
+			s.awaitTurnToLeave(attempt, bytes, patience)
+			return time.Since(began)
+		}
+		first, second := newSession(), m.newSession("shop.2", epoch.Bid{})
+		attempt, callOff := context.WithCancel(first.Context())
+		require.Zero(t, waitOf(attempt, first, large))
+		require.Zero(t, waitOf(attempt, first, large), "a second draft has the turn of the first")
+		require.Zero(t, waitOf(t.Context(), newSession(), leavingBytes/10), "a small one goes beside it")
+		require.Equal(t, patience, waitOf(t.Context(), newSession(), large))
+
+		time.AfterFunc(time.Second, callOff)
+		require.Equal(t, time.Second, waitOf(second.Context(), second, large))
+		second.cancel(nil)
+		time.AfterFunc(time.Second, func() { close(second.done) })
+		require.Equal(t, time.Second, waitOf(t.Context(), newSession(), large), "the turn outlasts the seal")
+	})
 }
