@@ -76,6 +76,11 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 			return err
 		}
 	}
+	postDeploy, err := v.setUpByAppJSON(ctx, api, project, &change)
+	if err != nil {
+		return err
+	}
+	change.NoStart = v.NoStart
 	if v.Image != "" {
 		change.Note = "deploy " + v.Image
 		err = v.sendImage(ctx, api, v.Image, project, &change)
@@ -86,7 +91,8 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	change.NoStart, change.Home, change.Began = v.NoStart, v.Node, began
+	addPostDeploy(postDeploy, project, change.Code)
+	change.Home, change.Began = v.Node, began
 	return adviseOnTmp(release(ctx, api, v.App.Name, change))
 }
 

@@ -13,12 +13,18 @@ import (
 // What tells that a folder with a Procfile can run without a build, as every folder once did.
 
 // holds reports whether a name that matches is in the folder, or up to depth folders below it. It passes over the folders that skip names.
-func (f *folder) holds(pattern string, depth int, skip ...string) (found bool) {
+func (f *folder) holds(pattern string, depth int, skip ...string) bool {
+	return f.locate(pattern, depth, skip...) != ""
+}
+
+// locate returns the first such name, or "".
+func (f *folder) locate(pattern string, depth int, skip ...string) (found string) {
 	wanted := regexp.MustCompile(pattern)
 	_ = fs.WalkDir(f.FS, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return nil
-		} else if found = wanted.MatchString("/" + name); found {
+		} else if wanted.MatchString("/" + name) {
+			found = name
 			return fs.SkipAll
 		} else if entry.IsDir() && (strings.Count(name, "/") >= depth || slices.Contains(skip, entry.Name())) {
 			return fs.SkipDir
