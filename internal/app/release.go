@@ -52,7 +52,7 @@ type Release struct {
 	// EnvFromFile says of each name in Env whether its value came from a file, where that is known.
 	EnvFromFile map[string]bool `cbor:"41,keyasint,omitempty" json:"env_from_file,omitempty" level:"5,optional"`
 	// EnvReferences has, as they were typed, the values in Env that each release resolves anew.
-	EnvReferences map[string]string `cbor:"356,keyasint,omitempty" json:"env_references,omitempty" level:"7,optional"`
+	EnvReferences map[string]string `cbor:"356,keyasint,omitempty" json:"env_references,omitempty" level:"7"`
 	// Workers are the Procfile's other lines.
 	Workers []Worker `cbor:"20,keyasint,omitempty" json:"workers,omitempty"`
 	// Overlap lets this version boot beside the one before although /data has files, so that no request waits. It is off because

@@ -32,7 +32,10 @@ func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	env := map[string]string{}
 	if len(releases) > 0 {
-		maps.Copy(env, releases[len(releases)-1].Env)
+		current := releases[len(releases)-1]
+		if maps.Copy(env, current.Env); len(current.EnvReferences) > 0 {
+			fmt.Fprintf(os.Stderr, "These follow DATABASE_URL or REDIS_URL, and are shown as the app gets them: %s.\n", strings.Join(slices.Sorted(maps.Keys(current.EnvReferences)), ", "))
+		}
 	}
 	if v.Format.JSON {
 		return printJSON(env)

@@ -56,7 +56,10 @@ func (v *settingsVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	change.Note = "settings " + strings.Join(keys, ", ")
 	nameChangedSettings(current, change)
-	return release(ctx, api, v.App.Name, change)
+	if err = release(ctx, api, v.App.Name, change); err != nil && strings.Contains(err.Error(), "add the folder") { // as a node of an earlier release says
+		return fmt.Errorf("%w; until the nodes are upgraded, only a deploy can add it", err)
+	}
+	return err
 }
 
 // parseSettings reads assignments as the flags of deploy, and returns their keys too.
