@@ -41,6 +41,8 @@ type program struct {
 	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
 	yieldsFiles bool
 	isCandidate bool // it is started by a deploy that is not decided
+	// terminal is nil but for a command that has one.
+	terminal *Terminal
 }
 
 // isOfApp reports whether the program is the app's, or is given its files.

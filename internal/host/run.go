@@ -7,6 +7,8 @@ import (
 	"io"
 	"path/filepath"
 	"reflect"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -45,6 +47,9 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.web.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
 	program.yieldsFiles = in.web.isBehind(spec.Release) && !spec.Release.Overlap
 	program.isCandidate = in.web.folders.isOnTrial(spec.Release)
+	if program.terminal = spec.Terminal; spec.Terminal != nil && spec.Terminal.Kind != "" && spec.Release.Env["TERM"] == "" {
+		program.Env = append(slices.DeleteFunc(program.Env, func(variable string) bool { return strings.HasPrefix(variable, "TERM=") }), "TERM="+spec.Terminal.Kind)
+	}
 	return in.runGuest(g.Context(), program, spec.Stdin, stdout, stderr)
 }
 
@@ -72,7 +77,11 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 		defer in.spec.GuardFiles(proc.fenceUnlessFirst())()
 	}
 	cmd.Sync = in.syncer(program)
-	status, err := runToEnd(ctx, proc.cell, cmd, stdin, stdout, stderr)
+	run := runToEnd
+	if program.terminal != nil {
+		run = program.terminal.run
+	}
+	status, err := run(ctx, proc.cell, cmd, stdin, stdout, stderr)
 	// After either, the status is the kill's, or the output is cut short.
 	if in.ctx.Err() != nil {
 		return 0, ErrKilled
@@ -142,9 +151,12 @@ func runToEnd(ctx context.Context, cell *sandbox.Cell, cmd stub.Command, stdin i
 			}
 		}()
 	}
+	return spawnAndWait(ctx, cell, cmd)
+}
 
+func spawnAndWait(ctx context.Context, cell *sandbox.Cell, cmd stub.Command) (int, error) {
 	defer context.AfterFunc(ctx, cell.Init.Kill)()
-	err = cell.Init.Spawn(cmd)
+	err := cell.Init.Spawn(cmd)
 	if err != nil {
 		cell.Init.Kill()
 	}

@@ -149,6 +149,8 @@ type RunSpec struct {
 	Starting func()
 	// LogAs, if set, sends the output to the app's log, from that source, and to neither stream.
 	LogAs string
+	// Terminal, if set, needs Stdin and Stdout.
+	Terminal *Terminal
 	// Any of the streams may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer

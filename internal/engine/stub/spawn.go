@@ -26,6 +26,8 @@ type Command struct {
 	// A nil file stands for the sandbox's /dev/null. The files are put in
 	// blocking mode, and the caller closes them.
 	Stdin, Stdout, Stderr *os.File
+	// IsOnTerminal makes Stdin the session's controlling terminal.
+	IsOnTerminal bool
 
 	// Limits are by resource, such as unix.RLIMIT_NPROC. They can only be lowered.
 	Limits map[int]unix.Rlimit
@@ -77,6 +79,9 @@ func (i *Init) Spawn(c Command) error {
 		t.Call(unix.SYS_DUP2, stream, number)
 	}
 	t.Call(unix.SYS_CLOSE_RANGE, 3, -1)
+	if c.IsOnTerminal {
+		t.Call(unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0).Note("take the terminal")
+	}
 	for resource, limit := range c.Limits {
 		t.Call(unix.SYS_SETRLIMIT, resource, t.Words(limit.Cur, limit.Max)).Note(fmt.Sprint("set limit ", resource))
 	}

@@ -79,6 +79,10 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 	}
 	return a.serveGuest(w, call, func(ctx context.Context, guest stack.Visit, s streams) (client.End, error) {
 		spec.Stdin, spec.Stdout, spec.Stderr = s.in, s.out, s.errs
+		if asked := command.Terminal; asked != nil {
+			spec.Terminal = &host.Terminal{Kind: asked.Kind, Window: asked.Window, Resized: s.resized}
+			_ = s.events.Resize(asked.Window) // the next ping fails too
+		}
 		exit, err := verb.Run(ctx, guest, spec)
 		return client.End{Exit: exit}, err
 	})
@@ -88,6 +92,8 @@ func (a *API) run(w http.ResponseWriter, call stackCall) error {
 type streams struct {
 	in        io.Reader
 	out, errs io.Writer
+	events    *client.EventWriter
+	resized   <-chan app.Window
 }
 
 // serveGuest does work beside the app, with Events going both ways: the caller's carry its input.
@@ -107,12 +113,12 @@ func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(contex
 	defer kill()
 	input, feed := io.Pipe()
 	defer input.Close()
-	callerLeft := make(chan struct{})
+	callerLeft, resized := make(chan struct{}), make(chan app.Window, 1)
 	go func() {
 		defer close(callerLeft)
 		defer kill()
 		// Input that is cut off never reaches its end, where a command would take it for whole.
-		if _, err := client.ReadEvents(caller, lenientWriter{feed}, nil); err == nil {
+		if _, err := client.ReadSession(caller, lenientWriter{feed}, nil, func(w app.Window) { client.OfferWindow(resized, w) }); err == nil {
 			_ = feed.Close()
 			_, _ = io.Copy(io.Discard, caller)
 		}
@@ -123,7 +129,7 @@ func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(contex
 		}
 		kill()
 	}()
-	end, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}})
+	end, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}, events, resized})
 	guest.Leave()
 	finish(events, end, err)
 

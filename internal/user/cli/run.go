@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"os"
 
@@ -8,12 +9,22 @@ import (
 )
 
 type runVerb struct {
-	App     appArg   `embed:""`
-	Command []string `arg:"" sep:"none" help:"The program and its arguments, after --."`
+	App      appArg   `embed:""`
+	Command  []string `arg:"" sep:"none" help:"The program and its arguments, after --."`
+	Terminal *bool    `short:"t" negatable:"" help:"Give it a terminal, as is done if all three streams are yours. Put this before the app's name."`
 }
 
 func (v *runVerb) Run(ctx context.Context, api *client.Client) error {
-	exit, err := api.Run(ctx, v.App.Name, client.Command{Argv: v.Command}, os.Stdin, os.Stdout, os.Stderr)
+	command := client.Command{Argv: v.Command}
+	if *cmp.Or(v.Terminal, new(isInteractive())) {
+		terminal, giveBack, err := lendTerminal(ctx)
+		if err != nil {
+			return err
+		}
+		defer giveBack()
+		command.Terminal = terminal
+	}
+	exit, err := api.Run(ctx, v.App.Name, command, os.Stdin, os.Stdout, os.Stderr)
 	if err == nil && exit != 0 {
 		return exitStatus(exit)
 	}

@@ -21,6 +21,8 @@ type Event struct {
 	End    *End   `cbor:"3,keyasint,omitempty"`
 	// Recording comes just before a deploy's release is recorded.
 	Recording *Recording `cbor:"4,keyasint,omitempty"`
+	// Window is a terminal's new size. From a node it says that the command gets a terminal.
+	Window *app.Window `cbor:"5,keyasint,omitempty"`
 }
 
 // Recording identifies a release, so that a client which loses the stream can look for it.
@@ -93,6 +95,11 @@ const maxEventBytes = 256 << 10
 
 // ReadEvents copies a stream's output to stdout and stderr, which may be nil, until its End.
 func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
+	return ReadSession(stream, stdout, stderr, func(app.Window) {})
+}
+
+// ReadSession is ReadEvents for a stream that may be a terminal's.
+func ReadSession(stream io.Reader, stdout, stderr io.Writer, resized func(app.Window)) (End, error) {
 	limited := &io.LimitedReader{R: stream}
 	events := cbor.NewDecoder(limited)
 	var recording *Recording
@@ -106,6 +113,9 @@ func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
 			return End{}, &streamLost{cause: err, recording: recording}
 		}
 		recording = cmp.Or(event.Recording, recording)
+		if event.Window != nil {
+			resized(*event.Window)
+		}
 		if err := writeOutput(stdout, event.Stdout); err != nil {
 			return End{}, err
 		}
@@ -152,6 +162,9 @@ func (w *EventWriter) Stderr() io.Writer { return outputWriter{events: w, stderr
 
 // Ping writes an empty Event, which fails soon after the other end has gone.
 func (w *EventWriter) Ping() error { return w.write(Event{}) }
+
+// Resize writes a Window.
+func (w *EventWriter) Resize(window app.Window) error { return w.write(Event{Window: &window}) }
 
 // Announce writes a Recording.
 func (w *EventWriter) Announce(r Recording) error { return w.write(Event{Recording: &r}) }

@@ -53,7 +53,8 @@ type Command struct {
 	Argv []string `json:"argv"`
 	// Tools runs it on the node's system, which has PostgreSQL's programs, even if
 	// the app brings its own root.
-	Tools bool `json:"tools,omitempty"`
+	Tools    bool      `json:"tools,omitempty"`
+	Terminal *Terminal `json:"terminal,omitempty"`
 }
 
 // Run runs a command and returns its exit status. Any of the streams may be nil.
@@ -67,12 +68,16 @@ func (c *Client) Run(ctx context.Context, name string, command Command, stdin io
 	if err != nil {
 		return 0, fmt.Errorf("encode command: %w", err)
 	}
-	end, err := c.exchange(ctx, appPath(name, "/run?command="+url.QueryEscape(string(encoded))), stdin, stdout, stderr)
+	end, err := c.exchangeOn(ctx, command.Terminal, appPath(name, "/run?command="+url.QueryEscape(string(encoded))), stdin, stdout, stderr)
 	return end.Exit, err
 }
 
 // exchange makes a call whose Events go both ways.
 func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, stdout, stderr io.Writer) (End, error) {
+	return c.exchangeOn(ctx, nil, path, stdin, stdout, stderr)
+}
+
+func (c *Client) exchangeOn(ctx context.Context, terminal *Terminal, path string, stdin io.Reader, stdout, stderr io.Writer) (End, error) {
 	stream, err := c.upgrade(ctx, path)
 	if err != nil {
 		return End{}, err
@@ -80,12 +85,14 @@ func (c *Client) exchange(ctx context.Context, path string, stdin io.Reader, std
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	events := NewEventWriter(stream)
+	go terminal.follow(ctx, events)
 	go func() {
-		if err := sendInput(NewEventWriter(stream), stdin); err != nil {
+		if err := sendInput(events, stdin); err != nil {
 			cancel(err)
 		}
 	}()
-	end, err := ReadEvents(stream, stdout, stderr)
+	end, err := ReadSession(stream, stdout, stderr, terminal.noteGranted)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
