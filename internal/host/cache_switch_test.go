@@ -33,6 +33,20 @@ func TestASleepFailsRatherThanDropKeysThatHaveNoRoom(t *testing.T) {
 	s.requireValue("kept")
 }
 
+func TestOnlyAStopForRoomMaySealWithoutTheKeysAndAThawFindsThem(t *testing.T) {
+	t.Parallel()
+	s := newCrampedCacheStack(t)
+	s.Instance.spec.Renewing = func() bool { return true }
+	require.NoError(t, s.Freeze(s.context()))
+	_, err := s.Save(ForRoom(s.context(), RoomStop{}))
+	require.ErrorIs(t, err, unix.ENOSPC)
+	sealed, err := s.Save(ForRoom(s.context(), RoomStop{MayLeaveKeys: true}))
+	require.NoError(t, err)
+	require.Equal(t, SealedPart{Note: keysLeftNote, DataLost: true}, sealed.Parts[app.Cache])
+	s.Thaw()
+	s.requireValue("kept")
+}
+
 func TestACacheBecomesDurableWithItsKeysThoughNoImageHasRoom(t *testing.T) {
 	t.Parallel()
 	s := newCrampedCacheStack(t)

@@ -107,7 +107,7 @@ func (c *redisPart) tuneSave(proc *process, opts *capture.SaveOptions) {
 	}
 }
 
-// afterExit keeps the keys that a clean stop has saved. Those that the disk has no room for stay in memory, and no sleep succeeds without them.
+// afterExit keeps the keys that a clean stop has saved. Those that the disk has no room for stay in memory, and only a RoomStop may seal without them.
 func (c *redisPart) afterExit(proc *process) (sealed SealedPart, heldKeys *os.File) {
 	note := proc.stopNote.Load()
 	if note == nil || proc.DataFile == "" {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
@@ -48,7 +49,9 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 		return nil
 	}
 	sealed, err := c.storeKeys(ctx, keys, note)
-	if err != nil {
+	if how, _ := roomStopOf(ctx); how.MayLeaveKeys && errors.Is(err, syscall.ENOSPC) {
+		return nil // see noteKeysLeft
+	} else if err != nil {
 		return fmt.Errorf("save the keys of %s: %w", app.Cache, err)
 	}
 	c.in.mu.Lock()
@@ -56,6 +59,17 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 	c.rest(sealed)
 	c.heldKeys = nil
 	return keys.Close()
+}
+
+// noteKeysLeft says so in the seal and in the app's log, if the keys are still only in memory.
+func (c *redisPart) noteKeysLeft(sealed Sealed) {
+	c.in.mu.Lock()
+	left := c.heldKeys != nil
+	c.in.mu.Unlock()
+	if left {
+		sealed.Parts[app.Cache] = SealedPart{Note: keysLeftNote, DataLost: true}
+		c.in.log.Printf("%s will start empty: %s", c.name, keysLeftNote)
+	}
 }
 
 // addSpareKeys stops a cache whose image has just been saved, and seals what it leaves beside that, if the spec asks for it.

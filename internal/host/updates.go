@@ -168,7 +168,7 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) map[app.Part
 		parts, running = found.(*Instance).sealedParts(), found.(*Instance).running()
 	}
 	for name, part := range parts {
-		need := Need{Outdated: part.Note == RenewalNote}
+		need := Need{Outdated: IsToBoot(part.Note)}
 		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
 			if mayPredateProxy(name, part) {
 				list, err := h.describeImage(id, name, part.Image)

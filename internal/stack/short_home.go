@@ -4,10 +4,12 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/life"
 	"tidewell/internal/store/room"
@@ -43,13 +45,27 @@ func (m *Manager) IsOutOfRoom(id app.ID) bool {
 	return err == nil && room.IsSpent(state.HeldBytes(), m.ownDiskFree())
 }
 
-// HandOverFromShortDisk is HandOver, but fails with ENOSPC at the first save that does not fit. With stop the parts end cleanly, so only the cache's keys must fit.
-func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID, stop bool) error {
+// HasRefusedWrite reports whether a stack that runs here has had a write refused for lack of disk since then.
+func (m *Manager) HasRefusedWrite(id app.ID, since time.Time) bool {
+	s := m.session(id)
+	return s != nil && s.HasRefusedWrite(since)
+}
+
+// HandOverFromShortDisk is HandOver, but fails with ENOSPC at the first save that does not fit. Unless stop is nil the parts end cleanly, so only the cache's keys must fit.
+func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID, stop *host.RoomStop) error {
 	members, err := m.Groups.Members(directory.GroupID(id))
 	if err != nil {
 		return err
 	}
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, Stop: stop, UnlessFull: true})
+	if s := m.session(id); s != nil && stop != nil {
+		defer s.StopForRoom(*stop)()
+		defer func() {
+			if lost := s.LostKeys(); lost != nil {
+				m.Logger.Warn("stack leaves a short disk without its cache's keys", "stack", id, "error", lost)
+			}
+		}()
+	}
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, Stop: stop != nil, UnlessFull: true})
 }
 
 // RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.

@@ -122,6 +122,16 @@ func TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit(t *testing.T) {
 	c.Eventually("its keys have not fitted", func() bool { return logged(short, "keys do not fit") || a.owner() != short })
 	require.Equal(t, "2", c.Tidewell("redis", "shop", "EXISTS", "noise1", "noise200"))
 	a.read(via)
+	require.Equal(t, short, a.owner())
+
+	require.Contains(t, c.Refused("run", "shop", "--", "fallocate", "-l", "100M", "/data/fill"), "No space left on device")
+	c.Eventually("it has left without them", func() bool { return a.owner() != short })
+	a.write(via)
+	writeFile(c, "shop", 100)
+	require.Equal(t, "0", c.Tidewell("redis", "shop", "EXISTS", "noise1"))
+	logs := c.Tidewell("logs", "shop")
+	require.Contains(t, logs, "its keys were given up")
+	require.NotContains(t, logs, "an update of its node")
 }
 
 func TestASleepingStackLeavesAShortHomeWithItsImages(t *testing.T) {

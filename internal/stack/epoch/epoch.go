@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/usage"
@@ -61,8 +62,9 @@ type Epoch struct {
 	sparing    atomic.Bool // see sparesKeys
 	pointIsDue atomic.Bool // followWrites runs
 
-	spared    atomic.Pointer[[]app.Part] // see StopOnly
-	clockLead atomic.Int64               // a time.Duration, as checkClock last found it
+	spared    atomic.Pointer[[]app.Part]    // see StopOnly
+	forRoom   atomic.Pointer[host.RoomStop] // see StopForRoom
+	clockLead atomic.Int64                  // a time.Duration, as checkClock last found it
 
 	mu        sync.Mutex    // guards the fields below
 	instance  Instance      // nil until something must run

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/damage"
@@ -25,6 +28,7 @@ type lazyMount struct {
 	unlimited  int // callers for whom the limit is lifted
 	witness    trap.Witness
 	churn      volume.Churn
+	refusedAt  atomic.Pointer[time.Time] // when a disk last had no room for a write
 	guards     volume.Posts[volume.Guard]
 	guides     volume.Posts[volume.Guide]
 }
@@ -43,6 +47,15 @@ func (l *lazyMount) changeQuota(change func()) {
 	if change(); l.mount != nil {
 		l.mount.SetQuota(l.quota())
 	}
+}
+
+// HasRefusedWrite reports whether a disk has had no room for a write of the app's or its database's since then.
+// The cache's volume does not count: one that cannot become durable stays volatile, with its keys.
+func (e *Epoch) HasRefusedWrite(since time.Time) bool {
+	return slices.ContainsFunc([]app.Part{app.Web, app.DB}, func(part app.Part) bool {
+		at := e.mounts[part].refusedAt.Load()
+		return at != nil && at.After(since)
+	})
 }
 
 func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBytes int64) (string, error) {
@@ -65,7 +78,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		e.dropRestingPoints(store)
 		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
 		opts := volume.MountOptions{
-			Unlisted: service.StagingFolder,
+			Unlisted: service.StagingFolder, OnDiskFull: func() { lazy.refusedAt.Store(new(time.Now())) },
 
 			Dir: fmt.Sprintf("%s.%d.%s", e.ID, e.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
 			DiskFree: e.node.DiskFree, OwnDiskFree: e.node.OwnDiskFree,

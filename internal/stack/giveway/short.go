@@ -3,13 +3,13 @@ package giveway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/peer"
+	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )
@@ -25,8 +25,6 @@ const (
 	// spentLooks outlast the dip of a save that did not fit.
 	spentLooks = 4
 )
-
-var errKeysDoNotFit = errors.New("its cache's keys do not fit on the disk")
 
 // LeaveShortDisk makes another replica the home of each stack for which this disk alone is short, until ctx ends.
 // isShort reports whether that can be so for any.
@@ -59,34 +57,43 @@ func (m *Mover) moveSleepers(ctx context.Context) {
 
 // handOver moves a stack with its memory. One whose images do not fit stays for as long as it can write, and only then stops cleanly.
 func (m *Mover) handOver(ctx context.Context, id app.ID, to peer.ID) error {
-	err := m.tryHandOver(ctx, id, to, false, m.stacks.HasRoomAgain)
+	err := m.tryHandOver(ctx, id, to, nil, m.stacks.HasRoomAgain)
 	if !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 	m.logger.Warn("stack stays on a short disk while it can write there", "stack", id, "error", err)
-	for looks := 0; wait.For(ctx, diskLook) && m.stacks.Active(id) && !m.stacks.HasRoomAgain(id); {
-		if looks++; !m.stacks.IsOutOfRoom(id) {
-			looks = 0
-		} else if looks >= spentLooks {
-			if to := m.stacks.RoomierHome(ctx, id); to != 0 {
-				return m.stopAndHandOver(ctx, id, to)
-			}
-		}
-	}
-	return err
+	return m.stopOnceOutOfRoom(ctx, id, err)
 }
 
-func (m *Mover) stopAndHandOver(ctx context.Context, id app.ID, to peer.ID) error {
+// stopOnceOutOfRoom hands the stack over by a clean stop when its writes are about to be refused. If its cache's keys do not fit
+// either, it stays with them until a write is refused, and then goes without. It returns stayErr if the stack need not go.
+func (m *Mover) stopOnceOutOfRoom(ctx context.Context, id app.ID, stayErr error) error {
 	canWrite := func(id app.ID) bool { return m.stacks.Active(id) && !m.stacks.IsOutOfRoom(id) }
-	err := m.tryHandOver(ctx, id, to, true, canWrite)
-	if errors.Is(err, syscall.ENOSPC) {
-		return fmt.Errorf("%w: %w", errKeysDoNotFit, err)
+	keysMayFit := true
+	for looks, since := 0, time.Now(); wait.For(ctx, diskLook) && m.stacks.Active(id) && !m.stacks.HasRoomAgain(id); {
+		if looks++; !m.stacks.IsOutOfRoom(id) {
+			looks, since = 0, time.Now()
+		}
+		refused := m.stacks.HasRefusedWrite(id, since)
+		if looks < spentLooks || !keysMayFit && !refused {
+			continue
+		}
+		to := m.stacks.RoomierHome(ctx, id)
+		if to == 0 {
+			continue
+		}
+		err := m.tryHandOver(ctx, id, to, &host.RoomStop{MayLeaveKeys: refused}, canWrite)
+		if refused || !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		m.logger.Warn("stack stays on a short disk until a write is refused, since its cache's keys do not fit", "stack", id, "error", err)
+		keysMayFit, looks, since = false, 0, time.Now()
 	}
-	return err
+	return stayErr
 }
 
 // tryHandOver is called off if it becomes needless while the stack's requests and commands have their grace.
-func (m *Mover) tryHandOver(ctx context.Context, id app.ID, to peer.ID, stop bool, isNeedless func(app.ID) bool) error {
+func (m *Mover) tryHandOver(ctx context.Context, id app.ID, to peer.ID, stop *host.RoomStop, isNeedless func(app.ID) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	leaving, callOff := context.WithCancelCause(ctx)
@@ -103,7 +110,7 @@ func (m *Mover) tryHandOver(ctx context.Context, id app.ID, to peer.ID, stop boo
 	if err != nil && leaving.Err() != nil {
 		err = context.Cause(leaving)
 	}
-	if wasAskedFor && (err == nil || stop) { // a stop that fails has ended them too
+	if wasAskedFor && (err == nil || stop != nil) { // a stop that fails has ended them too
 		m.wakeWorkers(ctx, id)
 	}
 	return err
@@ -131,9 +138,7 @@ func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.C
 	case ctx.Err() != nil || errors.Is(err, stack.ErrSleepCancelled):
 		rest = 0
 	default:
-		if !errors.Is(err, errKeysDoNotFit) { // each such try boots the app
-			rest = moveTimeout
-		}
+		rest = moveTimeout
 		m.logger.Warn("stack did not leave a short disk", "stack", id, "error", err)
 	}
 	time.AfterFunc(rest, func() { m.leftShort.Delete(id) })

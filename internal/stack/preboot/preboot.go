@@ -93,7 +93,7 @@ func (b *Booter) wouldBoot(ctx context.Context, id app.ID, state ledger.State) b
 		return false
 	}
 	if web := state.Sealed.Parts[app.Web]; !state.HasImage(app.Web) {
-		return state.Failure != "" || web.Note == host.RenewalNote && web.Version == release.Version
+		return state.Failure != "" || host.IsToBoot(web.Note) && web.Version == release.Version
 	}
 	if m.Platform != nil && !state.Sealed.RunsOn(m.Platform(m.Peers.Self())) && m.Runner.Has(id, state.Sealed) {
 		return true // it would boot here, with its cache's spare keys

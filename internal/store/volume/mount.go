@@ -50,6 +50,8 @@ type MountOptions struct {
 	DiskFree func() int64
 	// OwnDiskFree, if set, returns this node's, which may be less. The volume leaves only the last of that.
 	OwnDiskFree func() int64
+	// OnDiskFull, which may be nil, is told of each change that a disk, and not the quota, had no room for. It must not call the mount.
+	OnDiskFull func()
 	// Overdraft makes this a database's volume; see cache.go.
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.

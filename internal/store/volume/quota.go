@@ -109,6 +109,13 @@ func (f *fileSystem) roomIsComing(inUse uint64) (coming bool) {
 	return coming
 }
 
+// noteRefusal follows a change that was refused for lack of room.
+func (f *fileSystem) noteRefusal() {
+	if quota, disk := f.room(); f.opts.OnDiskFull != nil && min(disk, f.roomToUnshare()) < quota {
+		f.opts.OnDiskFull()
+	}
+}
+
 // checkRoom refuses growth beyond the limits.
 func (f *fileSystem) checkRoom(g growth, growthBytes int64) error {
 	if room := f.leastRoom(); growthBytes > max(0, room) && growthBytes > room+f.overdraft(g, room) {

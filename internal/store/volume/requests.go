@@ -54,7 +54,10 @@ func (f *fileSystem) change(number uint64, fn func(*node) error) fuse.Status {
 	defer f.endChange()
 	defer func() { f.steerWrites() }() // the kernel is told in the background
 	for {
-		if status := f.run(number, fn); status != fuse.Status(unix.ENOSPC) || !f.roomIsComing(number) {
+		if status := f.run(number, fn); status != fuse.Status(unix.ENOSPC) {
+			return status
+		} else if !f.roomIsComing(number) {
+			f.noteRefusal()
 			return status
 		}
 		f.mu.Unlock()
