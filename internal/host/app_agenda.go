@@ -37,7 +37,7 @@ type agenda struct {
 	held, job string      // why it must stay awake
 	wakes     []time.Time // when it must be awake
 	read      []app.Part  // the parts whose queues are read again at the freeze
-	pushes    int64
+	cache     cacheLook
 
 	wishes
 	wishesRead bool
@@ -144,7 +144,7 @@ func (in *Instance) NextWake(ctx context.Context, earlier time.Time) time.Time {
 	in.web.wishes = a.wishes
 	in.web.lastLook = lastLook{}
 	if a.job == "" && !in.release.SleepAnyway {
-		in.web.lastLook = lastLook{read: a.read, pushes: a.pushes, patience: time.Second + 2*time.Since(began)}
+		in.web.lastLook = lastLook{read: a.read, cache: a.cache, patience: time.Second + 2*time.Since(began)}
 	}
 	runsUnasked, unseen := in.release.RunsUnasked(), in.release.StaysAwake() || in.release.HasTimedWork() && web.State != app.Awake
 	in.mu.Unlock()

@@ -34,8 +34,9 @@ func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process)
 		if cached, err = a.in.cache.readQueues(ctx, takers); err != nil { // what was not read may be a job
 			unread = "the job queues could not be read in full: " + err.Error()
 		}
-		if found.pushes = cached.Pushes; len(cached.Seen) > 0 {
+		if len(cached.Takers) > 0 {
 			found.read = append(found.read, app.Cache)
+			found.cache = cacheLook{pushes: cached.Pushes, workers: takers, onlyCounts: len(cached.Seen) > 0}
 		}
 	}
 	if db := running[app.DB]; db != nil && web != nil && slices.Contains(release.ReadQueues(), app.PGBoss) {
