@@ -153,7 +153,7 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 	}
 	apps = slices.DeleteFunc(apps, func(entry directory.App) bool { return node != "" && !slices.Contains(a.names(entry.Replicas), node) })
 	known := a.summaries(r.Context(), apps)
-	for _, entry := range apps {
+	for i, entry := range apps {
 		s, answered := known[entry.ID]
 		item := a.describe(entry.ID, s)
 		item.HomeSilent = item.HomeSilent || s.from != s.Owner && slices.Contains(entry.Replicas, s.Owner)
@@ -164,7 +164,7 @@ func (a *API) listApps(w http.ResponseWriter, r *http.Request) error {
 			item = appForReader(item)
 		}
 		if state == "" || item.State == state {
-			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit {
+			if page.Items = append(page.Items, item); len(page.Items) == paging.Limit && i < len(apps)-1 {
 				page.Next = item.Name
 				break
 			}

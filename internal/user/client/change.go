@@ -99,8 +99,11 @@ const (
 var (
 	variableName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
 	workerName   = regexp.MustCompile(`^[a-z0-9_-]{1,63}$`)
-	requestPath  = regexp.MustCompile(`^/[!-~]{0,999}$`)
+	requestPath  = regexp.MustCompile(`^/[!-~]*$`)
 )
+
+// isRequestPath counts the bytes itself: a bound in the pattern would add 5 ms to each start of the program.
+func isRequestPath(path string) bool { return len(path) <= 1000 && requestPath.MatchString(path) }
 
 // Check reports the first setting that no app could have.
 func (c Change) Check() error {
@@ -127,7 +130,7 @@ func (c Change) Check() error {
 		return fmt.Errorf("bad CPU limit %v: use 0.01 to 1024, or 0 for the default", *c.CPUs)
 	case c.Processes != nil && (*c.Processes < 0 || *c.Processes > maxProcesses):
 		return fmt.Errorf("bad process limit %d: use up to %d, or 0 for the default", *c.Processes, maxProcesses)
-	case c.HealthPath != nil && *c.HealthPath != "" && (!requestPath.MatchString(*c.HealthPath) || strings.ContainsAny(*c.HealthPath, "?#")):
+	case c.HealthPath != nil && *c.HealthPath != "" && (!isRequestPath(*c.HealthPath) || strings.ContainsAny(*c.HealthPath, "?#")):
 		return fmt.Errorf("bad health path %q: use a path with no query, such as /healthz", *c.HealthPath)
 	case c.Redis != nil && !slices.Contains([]string{app.RedisAuto, app.RedisDurable, app.RedisVolatile}, *c.Redis):
 		return fmt.Errorf("bad redis setting %q: use durable, volatile, or auto for durable only beside workers", *c.Redis)
@@ -208,7 +211,7 @@ func checkSchedules(schedules []app.Schedule) error {
 			return fmt.Errorf("the cron line for %q has a command too: give one of them", s.Path)
 		} else if err := checkArgv([]string{s.Command}); err != nil {
 			return err
-		} else if s.Command == "" && !requestPath.MatchString(s.Path) {
+		} else if s.Command == "" && !isRequestPath(s.Path) {
 			return fmt.Errorf("bad cron path %q: write five fields and then a path or a command, as in '0 3 * * * /nightly'", s.Path)
 		}
 		if _, err := url.Parse("http://app" + s.Path); err != nil || strings.Contains(s.Path, "#") {
