@@ -41,6 +41,7 @@ func (in *Instance) openNetwork() (*network, error) {
 		return nil, err
 	}
 	in.limitCPU(box, in.spec.Release)
+	box.IdleWhile(in.isIdle)
 	opts := link.Options{
 		InNet:  box.Do,
 		UID:    in.uid,

@@ -229,15 +229,8 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 func (p *process) isOutdated() bool { return p.predatesProxy || p.runsFormerFiles() }
 
 func (p *process) runsFormerFiles() bool {
-	if p.cell.HoldsReplaced() {
-		return true
-	} else if p.imageRoot != "" {
-		return false
+	if p.imageRoot != "" {
+		return p.cell.HoldsReplaced(nil)
 	}
-	for member := range p.cell.Members() {
-		if member.MapsAny(p.in.host.kept.IsFormer) {
-			return true
-		}
-	}
-	return false
+	return p.cell.HoldsReplaced(p.in.host.kept.IsFormer)
 }

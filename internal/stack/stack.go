@@ -96,22 +96,23 @@ type Manager struct {
 	// Outbox takes what a replica has used outside an epoch.
 	Outbox *usage.Outbox
 
-	self        peer.ID
-	startedAt   time.Time
-	ctx         context.Context // ends when the manager has closed
-	cancel      context.CancelFunc
-	background  sync.WaitGroup
-	silences    *peer.Silences
-	arrivals    *lru.Cache[uint64, time.Time] // of the requests that met a wake
-	reading     singleflight.Group            // see awaitReadable
-	withdrawn   withdrawals
-	restRoom    restRoom
-	headStarts  *semaphore.Weighted
-	lastID      atomic.Uint64 // of visits and orders
-	closing     atomic.Bool
-	rebooting   atomic.Bool               // see ExpectReboot
-	keepsImages atomic.Bool               // likewise
-	outpacedAt  atomic.Pointer[time.Time] // when a stack last left because this disk is slow
+	self         peer.ID
+	startedAt    time.Time
+	ctx          context.Context // ends when the manager has closed
+	cancel       context.CancelFunc
+	background   sync.WaitGroup
+	silences     *peer.Silences
+	arrivals     *lru.Cache[uint64, time.Time] // of the requests that met a wake
+	reading      singleflight.Group            // see awaitReadable
+	withdrawn    withdrawals
+	restRoom     restRoom
+	headStarts   *semaphore.Weighted
+	memoryWanted chan struct{} // tells watchMemory of a wake that did not fit
+	lastID       atomic.Uint64 // of visits and orders
+	closing      atomic.Bool
+	rebooting    atomic.Bool               // see ExpectReboot
+	keepsImages  atomic.Bool               // likewise
+	outpacedAt   atomic.Pointer[time.Time] // when a stack last left because this disk is slow
 
 	mu        sync.Mutex
 	residents map[app.ID]*resident
@@ -125,6 +126,7 @@ type Manager struct {
 func New(opts Options) *Manager {
 	m := &Manager{Options: opts, self: opts.Peers.Self(), startedAt: time.Now(), residents: map[app.ID]*resident{}, notes: map[app.ID]notes{}}
 	m.arrivals, _ = lru.New[uint64, time.Time](maxArrivals) // it fails only for a size below one
+	m.memoryWanted = make(chan struct{}, 1)
 	m.headStarts = semaphore.NewWeighted(mostHeadStarts)
 	m.restRoom = newRestRoom(m.Pace.MemoryBytes())
 	m.silences = peer.NewSilences(m.Peers.Hear)

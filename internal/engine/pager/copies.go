@@ -69,7 +69,7 @@ func (t *tree) makeRoom(pages int) error {
 	if c.allowed = wanted; !c.reviewed {
 		c.reviewed = true
 		p.tasks.Go(func() {
-			for wait.For(p.ctx, reviewEvery) {
+			for wait.For(p.ctx, wait.Beat(reviewEvery)) {
 				p.fail(t.review())
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,7 @@ type etcCopy struct {
 	to       *os.Root
 	patterns []string
 	hidden   []string
+	changes  atomic.Int64 // rises after each change to the copy
 
 	mu      sync.Mutex
 	updated time.Time
@@ -82,6 +84,7 @@ func (e *etcCopy) update(maxAge time.Duration) (failed error) {
 		if !found[name] && failed == nil {
 			delete(e.copied, name)
 			_ = e.to.RemoveAll(name) // it fails if a file has taken its folder's place
+			e.changes.Add(1)
 		}
 	}
 	return failed
@@ -129,6 +132,7 @@ func (e *etcCopy) copy(path string, info fs.FileInfo, found map[string]bool) err
 		_ = e.to.RemoveAll(name) // the write tells of a failure
 	}
 	err := e.write(name, path, info)
+	e.changes.Add(1)
 	if err == nil {
 		e.copied[name] = version
 	}

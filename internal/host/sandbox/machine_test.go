@@ -97,7 +97,7 @@ func TestLinksInOptAreFollowedAsTheyChange(t *testing.T) {
 	point("/opt/t", "t-2")
 	expect(map[string]string{"/usr/local/sbin/t": "2", "/opt/t-1/run": "1", "/opt/t-3/run": ""})
 	require.True(t, box.factory.Shows("/opt/t-2/run"))
-	require.False(t, running.HoldsReplaced(), "it needs no renewal")
+	require.False(t, running.HoldsReplaced(nil), "it needs no renewal")
 
 	point("/opt/tools/current", "v2")
 	expect(map[string]string{"/opt/tools/current/run": "2", "/opt/tools/v3/run": ""})
@@ -170,7 +170,7 @@ func TestAnAppSeesEachUpdateOfWhatItHolds(t *testing.T) {
 			require.Equal(t, version, read(path), path)
 		}
 	}
-	require.True(t, cell.HoldsReplaced())
+	require.True(t, cell.HoldsReplaced(nil))
 
 	mounts, err := proc.Mounts(cell.Init.PID())
 	require.NoError(t, errors.Join(err, box.coverReplaced()))

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/wait"
 )
@@ -119,24 +121,48 @@ func (m Member) MapsAny(matches func(name string) bool) bool {
 
 // heldPaths lists the files that the cell's processes map or have open, and their working folders.
 func (c *Cell) heldPaths() []string {
+	paths, _ := c.holdings(nil)
+	return paths
+}
+
+// holdings is heldPaths, and in the same pass asks of each process whether it MapsAny that matches, unless that is nil.
+func (c *Cell) holdings(matches func(name string) bool) (paths []string, mapsAny bool) {
 	held := map[string]bool{}
-	note := func(name string) bool {
+	note := func(name string) {
 		if strings.HasPrefix(name, "/") && !strings.HasSuffix(name, proc.DeletedSuffix) {
 			held[name] = true
 		}
-		return false
 	}
 	for m := range c.Members() {
-		m.MapsAny(note)
+		unread := m.MapsAny(func(name string) bool {
+			note(name)
+			mapsAny = mapsAny || matches != nil && matches(name)
+			return false
+		})
+		mapsAny = mapsAny || matches != nil && unread
 		workDir, _ := m.root.Readlink(m.pid + "/cwd")
 		note(workDir)
-		open, _ := fs.ReadDir(m.root.FS(), m.pid+"/fd")
-		for _, fd := range open {
-			name, _ := m.root.Readlink(m.pid + "/fd/" + fd.Name())
+		for name := range m.openFiles {
 			note(name)
 		}
 	}
-	return slices.Collect(maps.Keys(held))
+	return slices.Collect(maps.Keys(held)), mapsAny
+}
+
+// openFiles yields what each descriptor leads to, with one call for each.
+func (m Member) openFiles(yield func(name string) bool) {
+	dir, err := m.root.Open(m.pid + "/fd")
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	fds, _ := dir.Readdirnames(-1)
+	name := make([]byte, unix.PathMax)
+	for _, fd := range fds {
+		if n, err := unix.Readlinkat(int(dir.Fd()), fd, name); err == nil && !yield(string(name[:n])) {
+			return
+		}
+	}
 }
 
 // CPU returns the time used by the process and by the children that it has reaped.

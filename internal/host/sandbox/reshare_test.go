@@ -35,7 +35,7 @@ func TestWhatIsSharedAndAwayAtAWakeShowsWhenItIsBack(t *testing.T) {
 			require.NoError(t, woken.coverReplaced())
 			require.Equal(t, "new", read(dir+"/"+name), "%s/%s", dir, name)
 		}
-		require.False(t, cell.HoldsReplaced(), "it needs no boot")
+		require.False(t, cell.HoldsReplaced(nil), "it needs no boot")
 
 		mounts, err := proc.Mounts(cell.Init.PID())
 		require.NoError(t, errors.Join(err, woken.coverReplaced()))

@@ -42,7 +42,7 @@ func requireFollowed(t *testing.T, path string, alsoShared ...string) {
 			conn, err := net.Dial("unix", proc.Path(cell.Init.PID(), "root")+path)
 			require.NoError(t, err)
 			require.NoError(t, conn.Close())
-			require.False(t, cell.HoldsReplaced(), "it needs no boot")
+			require.False(t, cell.HoldsReplaced(nil), "it needs no boot")
 		}
 	}
 	require.NoError(t, server.Close())

@@ -44,7 +44,7 @@ func (l watchedLog) Append(batch []byte) <-chan error {
 // followWrites needs no outcome: the next write or the seal tries again.
 func (e *Epoch) followWrites() {
 	for range pointAfter / roomLook {
-		if !wait.For(e.ctx, roomLook) {
+		if !wait.For(e.ctx, wait.Beat(roomLook)) {
 			return
 		}
 		if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
