@@ -22,6 +22,8 @@ import (
 const (
 	summariesCall    = "api.summaries"
 	summariesTimeout = 2 * time.Second
+	// summaryReaders share a full page, each of whose stacks is a file to read.
+	summaryReaders = 4
 )
 
 // summary is what one replica knows of a stack without loading its log.
@@ -54,12 +56,21 @@ func summarize(s stack.Status) summary {
 }
 
 func (a *API) serveSummaries(_ context.Context, _ peer.ID, ids []app.ID) (map[app.ID]summary, error) {
-	known := map[app.ID]summary{}
-	for _, id := range ids {
-		if status, err := a.Stacks.Summary(id); err == nil {
-			known[id] = summarize(status)
-		}
+	var mu sync.Mutex // guards known
+	known := make(map[app.ID]summary, len(ids))
+	var readers sync.WaitGroup
+	for share := range slices.Chunk(ids, max(client.MaxPage, len(ids))/summaryReaders) {
+		readers.Go(func() {
+			for _, id := range share {
+				if status, err := a.Stacks.Summary(id); err == nil {
+					mu.Lock()
+					known[id] = summarize(status)
+					mu.Unlock()
+				}
+			}
+		})
 	}
+	readers.Wait()
 	return known, nil
 }
 
