@@ -43,8 +43,8 @@ func (l watchedLog) Append(batch []byte) <-chan error {
 
 // followWrites needs no outcome: the next write or the seal tries again.
 func (e *Epoch) followWrites() {
-	for range pointAfter / roomLook {
-		if !wait.For(e.ctx, wait.Beat(roomLook)) {
+	for due := time.Now().Add(pointAfter); time.Until(due) > 0; {
+		if !wait.For(e.ctx, min(wait.Beat(roomLook), time.Until(due))) {
 			return
 		}
 		if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
