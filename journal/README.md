@@ -140,6 +140,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
 | The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
 | The cluster and its front | [evening-in-flight](design/evening-in-flight.md) | Images are weighed as they arrive, no replica is evened out while its stack gets a standby, and the taker of a move has the last word. Stands: yes, but only a model has measured it. |
+| The cluster and its front | [first-deploys](design/first-deploys.md) | An app is shown the processors that its limits can use, and errors that the platform's rules cause are explained from the app's own output. |
 | The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
@@ -206,6 +207,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [long-tests-again](runs/long-tests-again.md) | No loss and no wrong answer was reported, but seven tests failed on a swamped machine. All have passed since, two of them after a change. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
+| Tests and measurements | [peers-of-441b5d3e](runs/peers-of-441b5d3e.md) | A Node stack with 1 GB of heap wakes in 73 ms on a route that it knows, and in 202 on a new one. CRIU restores such a process in 382 ms lazily and 728 eagerly. The goal of five times the best peer is missed on like work: it is 1.9. Stands: yes. |
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [promises-at-004b184f](runs/promises-at-004b184f.md) | None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too. |
 | Tests and measurements | [promises-at-1bb02dc5](runs/promises-at-1bb02dc5.md) | None of 142,648 acknowledged writes was lost or doubled, and no answer was stale. An earlier find showed a new loss of a cache, since fixed. Starved nodes missed deadlines, and two outages had other causes. |
@@ -255,9 +257,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [common-apps-fail-at-first](bugs/open/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | open |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
-| [drain-crowds-zone](bugs/open/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | open |
+| [deploy-stalls-rq-scheduler](bugs/open/deploy-stalls-rq-scheduler.md) | C | A new release can hold up RQ's delayed jobs for about a quarter of an hour. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
@@ -275,7 +276,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [move-to-own-home-fails](bugs/open/move-to-own-home-fails.md) | C | `move` to the node that is an app's home already fails while requests keep coming. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
@@ -284,6 +284,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
+| [rewind-counts-no-python-jobs](bugs/open/rewind-counts-no-python-jobs.md) | C | Before a rewind, the count of dropped jobs leaves out those of RQ and Celery. | open |
 | [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 4 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
@@ -307,7 +308,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | C | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
-| [zone-stop-meets-move](bugs/open/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | open |
 
 ### Fixed
 
@@ -768,6 +768,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cache-bars-second-rewind](bugs/fixed/cache-bars-second-rewind.md) | C | A second rewind was refused for the size of Redis. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
+| [common-apps-fail-at-first](bugs/fixed/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | fixed |
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
 | [crashes-pile-up-workers](bugs/fixed/crashes-pile-up-workers.md) | C | Each crash of a server left another set of workers running. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
@@ -794,6 +795,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
 | [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
+| [drain-crowds-zone](bugs/fixed/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
 | [dump-deadlocks-with-app](bugs/fixed/dump-deadlocks-with-app.md) | C | A backup failed with "deadlock detected" beside a loop that truncates several tables. | fixed |
@@ -851,6 +853,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mark-says-unmounted](bugs/fixed/mark-says-unmounted.md) | C | `mark` and `fork` could fail with "volume was unmounted", which did not say what became of them. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [move-to-own-home-fails](bugs/fixed/move-to-own-home-fails.md) | C | `move` to the node that is an app's home already fails while requests keep coming. | fixed |
 | [moved-to-prepared-node](bugs/fixed/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
@@ -895,6 +898,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-loses-root-mode](bugs/fixed/restore-loses-root-mode.md) | C | A restore lost the mode of /data itself. | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
+| [restored-app-waits-for-a-visit](bugs/fixed/restored-app-waits-for-a-visit.md) | C | After `restore-cluster`, an app's workers, jobs and timed work did not run until its first visit. | fixed |
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [restores-crowd-each-other](bugs/fixed/restores-crowd-each-other.md) | C | Apps that fitted a disk could not be restored onto one of that size. | fixed |
 | [rolling-reboot-strands-stacks](bugs/fixed/rolling-reboot-strands-stacks.md) | C | Stopping the next node soon after a reboot stranded stacks. | fixed |
@@ -955,3 +959,4 @@ A closed one needed no fix, or has none and is a stated limit.
 | [worker-lacks-its-packages](bugs/fixed/worker-lacks-its-packages.md) | C | A worker in another language than its server got no packages. | fixed |
 | [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |
 | [workers-stranded](bugs/fixed/workers-stranded.md) | C | After a crash, workers stayed down if a tunnel came first, or the crash ended a rewind. | fixed |
+| [zone-stop-meets-move](bugs/fixed/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | fixed |
