@@ -269,7 +269,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
-| [last-moment-job-waits](bugs/open/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waits for the next wake. | open |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
@@ -289,7 +288,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
-| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail: for ten minutes, or for as long as its volatile cache does not fit there. | open |
+| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node. | partly fixed |
 | [sidekiq-behind-proxy](bugs/open/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
@@ -841,6 +840,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
 | [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
+| [last-moment-job-waits](bugs/fixed/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waited for the next wake. | fixed |
 | [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
