@@ -29,6 +29,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
 | Data and ownership | [major-upgrades](design/major-upgrades.md) | `db upgrade` is a restore of a dump that is made while nothing can write. It is tried out first, and any boot of the old server calls it off. Stands: yes. |
 | Data and ownership | [mending-the-redis-file](design/mending-the-redis-file.md) | Redis's own repair can leave a transaction open, so the node takes unfinished ones out first. |
+| Data and ownership | [node-migrations](design/node-migrations.md) | Only a new app with its own database begins to migrate, and only where its manifests show that the program is set up. |
 | Data and ownership | [old-disks](design/old-disks.md) | A mark in the machine's memory shows that a log is current; without one, the other voters must bound what it can have forgotten. |
 | Data and ownership | [one-short-disk](design/one-short-disk.md) | A quorum with room outvotes a short disk, which is left behind and moved, and a new disk fills as far as its neighbours. |
 | Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
@@ -40,6 +41,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
+| Data and ownership | [settings-without-a-build](design/settings-without-a-build.md) | `settings` makes an ordinary release, and the node adds a missing folder to the files that it has. |
 | Data and ownership | [shared-release-files](design/shared-release-files.md) | A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links. |
 | Data and ownership | [sites-are-named](design/sites-are-named.md) | Only a known builder's output, a named folder or a folder of nothing but pages is published, and git says what to leave out. |
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
@@ -156,6 +158,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [round-trips](design/round-trips.md) | Connections to the directory are kept, and a wake's ask rides in the TLS hello. Stands: yes. |
 | The cluster and its front | [shard-window](design/shard-window.md) | Sixteen open changes on each node could keep a slow cluster busy with nothing but their repeats. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
+| The cluster and its front | [terminal](design/terminal.md) | The node makes each command's terminal in a file system of its own, and the client goes raw only once the node has agreed. |
 | The cluster and its front | [visitors-address](design/visitors-address.md) | Requests reach an app from a private address that it trusts as a proxy's, and that nothing takes for the machine's own. |
 
 ## Runs
