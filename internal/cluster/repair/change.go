@@ -33,6 +33,11 @@ type changeRequest struct {
 	Change change    `cbor:"3,keyasint"`
 }
 
+// isSecondHalf reports whether the node that is to keep its place has lost its vote already.
+func (req changeRequest) isSecondHalf() bool {
+	return req.Change.KeepsPlace && !slices.Contains(req.Voters, req.Change.Old)
+}
+
 func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
@@ -51,7 +56,7 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	if j.outlive {
 		return r.outlive(ctx, id, members, j.Fresh)
 	}
-	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining {
+	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining && !j.isUrgent {
 		r.makeWay(ctx, id, j.Fresh)
 	}
 	if err := r.supply(ctx, id, j.Fresh); err != nil {
@@ -132,6 +137,7 @@ func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members
 			return members, err
 		}
 	}
+	failpoint.Hit("repair.promoted")
 	if stack, _ := directory.StackOf(id); r.BeforeLeave != nil {
 		if err := r.BeforeLeave(ctx, stack, successor, members.Index); err != nil {
 			return members, fmt.Errorf("hand over stack: %w", err)
@@ -148,9 +154,12 @@ func (r *Repairer) supply(ctx context.Context, id group.ID, to peer.ID) error {
 	if !isStack || to == 0 || to == r.self || r.Supply == nil {
 		return nil
 	}
-	ctx, stop := r.whileAnswering(ctx, to)
+	answering, stop := r.whileAnswering(ctx, to)
 	defer stop()
-	if err := r.Supply(ctx, stack, to); err != nil {
+	if err := r.Supply(answering, stack, to); err != nil {
+		if answering.Err() != nil && ctx.Err() == nil {
+			err = peer.ErrUnreachable
+		}
 		return refusal{fmt.Errorf("supply %s: %w", r.nameOf(to), err)}
 	}
 	return nil
@@ -196,6 +205,9 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	ctx, stop := r.whileAnswering(ctx, req.Change.Fresh)
 	defer stop()
 	go r.stopWithoutQuorum(ctx, req.Voters, stop)
+	if req.isSecondHalf() && len(g.Members().Learners) > 0 {
+		return g.Members(), nil // the first try has got there after all
+	}
 	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
 		return group.Members{}, fmt.Errorf("replace member: %w", err)
 	}

@@ -23,6 +23,19 @@ Both cases now keep 30,000 keys. The longest time without an answer is 1 s, and 
 | Send the keys straight to the next home, or through the log | The full cure, not built. A seal would name an image that its home never had |
 | **Stay while writes work, and never seal without the keys** | Chosen |
 
-**Left.** An app whose keys do not fit [stays where its writes fail](../open/short-home-keeps-app.md). The app's log calls the stop one "for an update of its node".
-
 **Tests.** `TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit` and `TestASleepFailsRatherThanDropKeysThatHaveNoRoom`.
+
+## Later
+
+That fix left an app whose keys did not fit where its writes failed, for good, and booted it again every ten minutes. The table's reason was wrong: a volatile cache is data that may be made again, and refused writes may not.
+
+The volumes now note when a disk, and not the quota, refuses a change. After a stop that found no room for the keys, the app waits for such a refusal, and then leaves without them.
+Its log and the node's say so, and the stop no longer blames an update. The keys are still tried first, and stay in memory until the seal, so a hand-over that fails keeps them.
+
+Refusals on the cache's own volume do not count. A deploy that makes Redis durable meets those, and must fail with the keys kept.
+
+Sending the keys to the next home was weighed again, and not built. Images travel from one folder to another, after the seal that names them, so it takes a second way to store, copy and prune an image.
+
+A first version of the test wrote 100 MB at once into 80 free. The log and the blocks filled the disk before the volume refused, and the app left as after a crash.
+
+`TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit` now goes on to the move, and `TestOnlyAStopForRoomMaySealWithoutTheKeysAndAThawFindsThem` has the save.

@@ -1,6 +1,6 @@
-# An app can stay on a home that is short of disk, where its writes fail: for ten minutes, or for as long as its volatile cache does not fit there.
+# An app can stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** [a tester of the rules for short disks](../../runs/testers-of-cc730220.md#short-disks), a model.
 
@@ -8,6 +8,6 @@ Status: open. Rank C.
 
 **Cause.** `leaveIfShort` in `stack/giveway` lets a stack leave a node once in ten minutes, since its images may make the next home short.
 
-Keys reach another node only through the home's disk. If they do not fit, the app [stays with them](../fixed/short-home-empties-cache.md), and boots again at each try, ten minutes apart. Free some room, or delete keys. Sending them from memory to the next home would cure this.
+One whose volatile cache does not fit [no longer stays](../fixed/short-home-empties-cache.md#later).
 
-**Test.** `TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit` reaches that state. None for the rest.
+**Test.** None.
