@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/grouptest"
 	"tidewell/internal/store/group/marks"
+	"tidewell/internal/wait"
 )
 
 const testGroup group.ID = "app-test.1"
@@ -49,6 +50,7 @@ type node struct {
 	host           atomic.Pointer[group.Host]
 	onDisk         atomic.Pointer[func(op, path string) error]
 	onOpen         atomic.Pointer[func()] // runs as a machine is opened
+	throttled      atomic.Int64           // how long each piece of a copy waits, as a time.Duration
 	cutFrom        atomic.Uint64          // a node that its messages do not reach
 	offline, gone  atomic.Bool
 	atFloor        atomic.Bool  // it has no room for new replicas
@@ -110,6 +112,12 @@ func (n *node) start() {
 				(*hook)()
 			}
 			return grouptest.OpenList(fsys, dir)
+		},
+		Throttle: func(ctx context.Context, _ group.ID, _ int) error {
+			if took := time.Duration(n.throttled.Load()); took > 0 {
+				wait.For(ctx, took)
+			}
+			return nil
 		},
 		FreeBytes: func() (int64, error) { return cmp.Or(n.shortBytes.Load(), freeBytes(fsys)), nil },
 		Outvoted:  func([]peer.ID, int64) bool { return n.shortBytes.Load() > 0 },

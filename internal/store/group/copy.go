@@ -28,7 +28,7 @@ type stream struct {
 
 func (h *Host) newStream(ctx context.Context, id ID, conn net.Conn) *stream {
 	return &stream{conn: conn, pace: func(bytes int) error {
-		if h.opts.Throttle != nil && bytes >= 4096 {
+		if h.opts.Throttle != nil && bytes >= 4096 && !h.awaitsDiff(id) {
 			if err := h.opts.Throttle(ctx, id, bytes); err != nil {
 				return err
 			}

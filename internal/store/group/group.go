@@ -104,7 +104,7 @@ type Options struct {
 	// OnRemoved, if set, is called when this node's replica is gone, because
 	// the group was destroyed or the replica replaced. A crash may repeat it.
 	OnRemoved func(id ID)
-	// Throttle, if set, is called before each piece of a copy is sent or stored.
+	// Throttle, if set, is called before each piece of a copy is sent or stored, unless a quorum waits for it.
 	Throttle func(ctx context.Context, id ID, bytes int) error
 	// FreeBytes, if set, returns the room on the disk, so that copies and diffs do not take the last of it.
 	FreeBytes func() (int64, error)

@@ -24,6 +24,11 @@ func (h *Host) Ahead(id ID) (node peer.ID) {
 	return node
 }
 
+func (h *Host) awaitsDiff(id ID) (does bool) {
+	h.useLoaded(id, func(c *core.Core) { does = c.AwaitsDiff() })
+	return does
+}
+
 func (h *Host) useLoaded(id ID, call func(*core.Core)) {
 	if s := h.find(id); s != nil {
 		(&Handle{slot: s}).use(call)

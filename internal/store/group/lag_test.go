@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,40 @@ func TestAReplicaThatMissedMoreThanTheLogKeepsIsPatchedInPlace(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.requireRecords(3, 204)
 	})
+}
+
+func TestADiffIsPacedUnlessAQuorumWaitsForIt(t *testing.T) {
+	t.Parallel()
+	for _, leaderDies := range []bool{false, true} {
+		inCluster(t, 3, func(c *cluster) {
+			c.create(1, 2, 3)
+			c.write(1, 0, 3)
+			c.requireDormant()
+			c.isolate(3, true)
+			g := c.lead(1)
+			for range 4 {
+				_, _, err := g.Propose(make([]byte, 256<<10)).Wait(c.ctx())
+				require.NoError(t, err)
+			}
+			g.Close()
+			time.Sleep(time.Minute)
+			for _, n := range c.nodes {
+				n.throttled.Store(int64(time.Second))
+			}
+			if leaderDies {
+				c.nodes[1].kill()
+			}
+			c.isolate(3, false)
+			began := time.Now()
+			g = c.open(2)
+			defer g.Close()
+			require.NoError(t, g.Lead(c.within(time.Hour)))
+			for slices.Contains(c.host(2).Lagging(testGroup), 3) && time.Since(began) < time.Hour {
+				time.Sleep(100 * time.Millisecond)
+			}
+			require.Equal(t, leaderDies, time.Since(began) < 3*time.Second)
+		})
+	}
 }
 
 // Wherever the power fails in a catch-up, the replica is left whole, and can vote for the only other one.

@@ -27,10 +27,19 @@ The word lapses because that leader may die, and only a campaign finds the next.
 
 **Test.** `TestAFollowerThatWaitsForACopyDoesNotClaimForEachRequest` in `test/faults`. The nodes' random IDs decide who is asked first, so without the fix it failed one run of two. A first test, in the simulation, showed nothing: its slow disk also silenced the follower.
 
+## A diff that the quorum waits for
+
+A diff was background work, which gets a tenth of a disk while other stacks wake, as they do after a power loss. To exempt every diff would let a node that returns slow the wakes beside it.
+So it is exempt only while the leader has committed nothing for 400 ms with entries waiting. The follower reads that from the leader's probes, so nothing new is sent, and an earlier release just paces its own end.
+
+With a planted wait of a second for each piece, a takeover behind 8 MB took 64 s of simulated time before, and 1.1 s after. Beside a live leader the same diff still takes 64 s. The gain on real disks is not measured.
+
+**Test.** `TestADiffIsPacedUnlessAQuorumWaitsForIt` in `internal/store/group`.
+
 ## Still open
 
 With the home dead, nothing can commit until the second replica has what it missed, since a write must be on two disks. After an import of 4 GB that took 14.5 s.
-Exempting the diff from pacing gave 11.5 s, in one run each. That is no bound either, and a node that returns would then slow the wakes beside it, so it was left out.
+Exempting the diff from pacing gave 11.5 s, in one run each. That is no bound either.
 Only a replica that stores new entries before it has the older data would give a bound. That changes what a vote vouches for, and was not tried.
 
 A wake waits up to 20 s for kept files. To boot sooner would meet the deadline, and lose the cache. The two unexplained runs were not repeated.

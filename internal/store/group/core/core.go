@@ -113,7 +113,8 @@ type Core struct {
 	campaign     campaign
 	doubt        Doubt
 	gap          gap
-	reign        *reign // nil unless this replica leads
+	standstill   standstill // of the leader, be that this replica or the one that has named the gap
+	reign        *reign     // nil unless this replica leads
 
 	writes     writes
 	applies    applies

@@ -42,6 +42,30 @@ func (c *Core) CatchingUp() bool {
 	})
 }
 
+// standstill is since when a leader's commit index has stood where it is, with entries waiting. The zero value is none.
+type standstill struct {
+	commit uint64
+	since  time.Time
+}
+
+func (s *standstill) note(commit, last uint64, now time.Time) {
+	if commit >= last {
+		*s = standstill{}
+	} else if commit != s.commit {
+		*s = standstill{commit, now}
+	}
+}
+
+// AwaitsDiff reports whether nothing commits, while this voter needs a diff or this leader sends one to a voter.
+func (c *Core) AwaitsDiff() bool {
+	if since := c.standstill.since; since.IsZero() || c.now.Sub(since) < 2*maxBusyTick {
+		return false
+	} else if c.reign == nil {
+		return c.Ahead() != 0 && c.state.Members.Votes(c.cfg.Self)
+	}
+	return slices.ContainsFunc(c.reign.others, func(id peer.ID) bool { return c.reign.followers[id].takingDiff && c.state.Members.Votes(id) })
+}
+
 // noteMatch takes in how far Raft says that a follower's log has come.
 func (c *Core) noteMatch(id peer.ID, match uint64) {
 	f := c.reign.followers[id]

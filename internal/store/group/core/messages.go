@@ -73,6 +73,7 @@ func (c *Core) stepRaft(from peer.ID, envelope *wire.Message) {
 		// Raft answers by itself when the log reaches that far after all.
 		if current && at.GetIndex() > c.state.Commit && !c.log.has(wal.Position{Term: at.GetTerm(), Index: at.GetIndex()}) {
 			c.notices.CopyFrom, c.gap = from, gap{from, at.GetIndex(), c.now}
+			c.standstill.note(envelope.Commit, envelope.Last.Index, c.now)
 			c.endCampaign(&Behind{Node: from})
 			return
 		}

@@ -142,6 +142,7 @@ func (c *Core) govern() {
 		}
 	})
 	c.floor = max(c.floor, floor)
+	c.standstill.note(c.state.Commit, c.log.last().Index, c.now)
 	if c.applies.index >= r.firstIndex {
 		c.endCampaign(nil)
 		c.pursueChange()
