@@ -168,7 +168,7 @@ func (h *Host) Needs(id app.ID, sealed Sealed, release app.Release) map[app.Part
 		parts, running = found.(*Instance).sealedParts(), found.(*Instance).running()
 	}
 	for name, part := range parts {
-		need := Need{Outdated: part.Note == RenewalNote}
+		need := Need{Outdated: IsToBoot(part.Note)}
 		if part.HasProcess() && (name != app.Web || part.Version == release.Version) {
 			if mayPredateProxy(name, part) {
 				list, err := h.describeImage(id, name, part.Image)
@@ -229,15 +229,8 @@ func (in *Instance) sealedParts() map[app.Part]SealedPart {
 func (p *process) isOutdated() bool { return p.predatesProxy || p.runsFormerFiles() }
 
 func (p *process) runsFormerFiles() bool {
-	if p.cell.HoldsReplaced() {
-		return true
-	} else if p.imageRoot != "" {
-		return false
+	if p.imageRoot != "" {
+		return p.cell.HoldsReplaced(nil)
 	}
-	for member := range p.cell.Members() {
-		if member.MapsAny(p.in.host.kept.IsFormer) {
-			return true
-		}
-	}
-	return false
+	return p.cell.HoldsReplaced(p.in.host.kept.IsFormer)
 }
