@@ -11,7 +11,7 @@ Each look must instead show that the library takes its jobs from the stack's own
 
 | Question | Option | Outcome |
 |---|---|---|
-| A job that is added between the last look and the freeze | Accept it, as for Sidekiq and BullMQ | The gap is up to 3 s while an app ends a collection, and the job would wait for a visitor |
+| A job that is added between the last look and the freeze | Accept it, as [Sidekiq and BullMQ did](../bugs/fixed/last-moment-job-waits.md) | The gap is up to 3 s while an app ends a collection, and the job would wait for a visitor |
 | | Call the sleep off | Not built. A drain cannot be called off, so it needs a second way too |
 | | Look again under the frozen app, and seal a wake | Chosen. In doubt the wake is a second later |
 | A job that begins while the stack waits for its turn to be saved | Look again after a wait of 8 s | Chosen, only for apps with jobs, since the look holds the turn |
@@ -84,7 +84,6 @@ A look at pg-boss took 49 to 55 ms with no jobs, and 110 to 130 ms with a millio
 
 Solid Queue is not read: no source that could be reached has the gem, and nothing was added that could not be run.
 A bare timer beside one of these libraries used to run only because the library kept the app awake. A second instance of a library that talks to a server elsewhere is not seen, unless it has a line of its own.
-Sidekiq and BullMQ get no look under the frozen app: an app that adds to a sorted set all the time would wake after most sleeps, where today it sleeps.
 A sleep on order still freezes a job for 10 s, which a shorter lease does not outlast.
 
 **Tests.** `test/e2e/long_wake_for_work_test.go` runs the libraries. `internal/host/agenda_pgboss_test.go` and `agenda_rq_test.go` have the doubts and the last look.
