@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 
@@ -40,7 +41,7 @@ func onlyANewAppBeginsToMigrate(t *testing.T, c *harness.Cluster, name string) {
 
 func appJSONCountsOnce(t *testing.T, c *harness.Cluster, name string) {
 	folder := siteFolder(t, map[string]string{
-		"Procfile": "web: node site.js\nrelease: echo release >>/data/calls # a comment", ".env": "KEY=",
+		"Procfile": "web: node site.js\nrelease: echo release >>/data/calls # a comment",
 		"app.json": `{"scripts": {"postdeploy": "test $OWNER = me && echo seed >>/data/calls"}, "env": {"KEY": {"generator": "secret"},
 			"OWNER": {"description": "Who runs it"}, "THEME": "dark", "SIZE": {"value": "9"}, "NODE_ENV": "development", "DATABASE_URL": {}}}`,
 	})
@@ -50,7 +51,10 @@ func appJSONCountsOnce(t *testing.T, c *harness.Cluster, name string) {
 	env := c.Tidewell("env", "list", name)
 	require.Regexp(t, `^KEY=[0-9a-f]{64}\nNODE_ENV=production\nOWNER=me\nSIZE=1\nTHEME=dark$`, env)
 
+	harness.WriteFiles(t, folder, map[string]string{".env": "KEY="})
 	c.Deploy(name, folder)
+	_, err := c.API(c.Live()).Deploy(c.Context(), name, client.Change{IsFirst: true, SetEnv: map[string]string{"KEY": "of a deploy that began beside the first"}}, nil)
+	require.ErrorContains(t, err, "another has made the app")
 	require.Equal(t, env, c.Tidewell("env", "list", name))
 	require.Equal(t, "release\nseed\nrelease", inData(c, name, "cat calls"))
 

@@ -34,6 +34,7 @@ func readChange(call stackCall) (change client.Change, err error) {
 	if err != nil {
 		return change, badRequest(err)
 	}
+	change.IsFirst = call.URL.Query().Get("first") == "true"
 	change.Began, err = readBegan(call)
 	return change, err
 }

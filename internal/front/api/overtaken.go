@@ -24,6 +24,9 @@ func readBegan(call stackCall) (time.Time, error) {
 // checkNotOvertaken keeps a slow deploy from replacing code that was chosen after it began.
 // A time that is still to come is from a clock that was ahead, and would bar every deploy until then.
 func checkNotOvertaken(change client.Change, current app.Release, now time.Time) error {
+	if change.IsFirst && current.Version > 0 {
+		return failure(http.StatusConflict, "this deploy was to set up a new app, but another has made the app meanwhile, which stays at v%d: deploy again to replace it", current.Version)
+	}
 	if ordered := current.OrderedUnixMS; change.Began.IsZero() || ordered <= change.Began.UnixMilli() || ordered > now.UnixMilli() {
 		return nil
 	}

@@ -44,12 +44,13 @@ func (v *deployVerb) setUpByAppJSON(ctx context.Context, api *client.Client, p p
 		fmt.Fprintf(os.Stderr, "Not running the postdeploy script of %s, as the app does not start now or has a database elsewhere: use `tidewell run` for it.\n", appJSON)
 		return "", nil
 	}
+	change.IsFirst = change.IsFirst || manifest.PostDeploy != ""
 	return manifest.PostDeploy, nil
 }
 
 // takeVariables fills in those that nothing else sets, and fails if a required one stays unset.
 func takeVariables(wanted map[string]procfile.Variable, change *client.Change) error {
-	given, taken, missing := overlaid(change.FileEnv, change.SetEnv), map[string]string{}, ""
+	given, taken, secrets, missing := overlaid(change.FileEnv, change.SetEnv), map[string]string{}, map[string]string{}, ""
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
 		_, isGiven := given[name]
 		switch variable := wanted[name]; {
@@ -57,8 +58,7 @@ func takeVariables(wanted map[string]procfile.Variable, change *client.Change) e
 		case variable.IsSecret && given[name] == "":
 			secret := make([]byte, 32)
 			_, _ = rand.Read(secret) // it never fails
-			taken[name] = fmt.Sprintf("%x", secret)
-			change.SetEnv = overlaid(map[string]string{name: taken[name]}, change.SetEnv) // which no blank in a file replaces
+			secrets[name] = fmt.Sprintf("%x", secret)
 		case isGiven:
 		case variable.IsRequired:
 			missing += strings.TrimRight(fmt.Sprintf("\n  -e %s=...  %.200s", name, strings.Join(strings.Fields(variable.Description), " ")), " ")
@@ -72,12 +72,14 @@ func takeVariables(wanted map[string]procfile.Variable, change *client.Change) e
 	}
 	if missing != "" {
 		return fmt.Errorf("%s requires these variables. Give each a value, which may be empty, or do without that file by --exclude /%[1]s:%s", appJSON, missing)
-	} else if err := (client.Change{FileEnv: taken}).Check(); err != nil {
+	} else if err := (client.Change{FileEnv: taken, SetEnv: secrets}).Check(); err != nil {
 		return fmt.Errorf("%s: %w, or do without that file by --exclude /%[1]s", appJSON, err)
-	} else if len(taken) > 0 {
-		fmt.Fprintf(os.Stderr, "Setting %s as %s says.\n", strings.Join(slices.Sorted(maps.Keys(taken)), ", "), appJSON)
+	} else if all := overlaid(taken, secrets); len(all) > 0 {
+		fmt.Fprintf(os.Stderr, "Setting %s as %s says.\n", strings.Join(slices.Sorted(maps.Keys(all)), ", "), appJSON)
 	}
 	change.FileEnv = overlaid(overlaid(off, taken), change.FileEnv)
+	change.SetEnv = overlaid(secrets, change.SetEnv) // which no blank in a file replaces
+	change.IsFirst = len(secrets) > 0
 	return nil
 }
 

@@ -57,6 +57,8 @@ type Change struct {
 
 	// Began, if set, is when the caller set about a deploy. It is refused if one that began later has ended first.
 	Began time.Time `json:"-"`
+	// IsFirst says that it sets a new app up. It is refused if the app has a release by then.
+	IsFirst bool `json:"-"`
 
 	// Home names the node that a new app prefers. An app that exists stays where it is.
 	Home string `json:"home,omitempty"`

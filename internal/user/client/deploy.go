@@ -10,8 +10,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell/internal/app"
@@ -46,7 +48,7 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	}
 	var end End
 	err := c.whileBusy(ctx, out, func() (err error) {
-		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"+change.ageQuery()), change, out)
+		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"+change.orderQuery()), change, out)
 		return err
 	})
 	if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
@@ -55,12 +57,16 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	return end, err
 }
 
-// ageQuery sends Began as an age, so that the caller's clock does not matter.
-func (c Change) ageQuery() string {
-	if c.Began.IsZero() {
-		return ""
+// orderQuery sends Began as an age, so that the caller's clock does not matter.
+func (c Change) orderQuery() string {
+	query := url.Values{}
+	if !c.Began.IsZero() {
+		query.Set("age", time.Since(c.Began).Round(time.Millisecond).String())
 	}
-	return "?age=" + time.Since(c.Began).Round(time.Millisecond).String()
+	if c.IsFirst {
+		query.Set("first", "true")
+	}
+	return strings.TrimSuffix("?"+query.Encode(), "?")
 }
 
 // whileBusy repeats a call for as long as it is refused before it has begun. A swamped node may
