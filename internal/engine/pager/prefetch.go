@@ -2,6 +2,7 @@ package pager
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 // hotReadsInFlight keeps a fast disk and several decompressors busy.
 const hotReadsInFlight = 16
 
-// hotPiece is one read of the hot file.
+// hotPiece is a part of the hot file that is unpacked as one.
 type hotPiece struct {
 	batch
 	index, count int
@@ -58,17 +59,20 @@ func (p *Pager) prefetch() {
 	p.watch.toMissBehind.Store(int64(policy.MissesForBehind(len(later) * image.MaxReadPages)))
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
-	reads.Add(len(installed))
-	for _, piece := range installed {
+	for pieces, indexes := range p.readTogether(installed) {
+		reads.Add(1)
 		p.beforeRunning(func() error {
 			turns <- struct{}{}
-			packed, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
+			packed, err := p.image.ReadHotTogether(p.ctx, pace.WorkingSet, indexes)
 			<-turns
 			reads.Done()
 			if err != nil {
 				return err
 			}
-			return p.installPiece(piece, packed)
+			for i := 1; i < len(pieces); i++ {
+				p.beforeRunning(func() error { return p.installPiece(pieces[i], packed[i]) })
+			}
+			return p.installPiece(pieces[0], packed[0])
 		})
 	}
 	p.beforeRunning(p.prefetchZeros)
@@ -78,6 +82,23 @@ func (p *Pager) prefetch() {
 			p.loadPieces(later)
 		}
 	})
+}
+
+// readTogether yields the pieces that each read should bring, and their indexes.
+func (p *Pager) readTogether(pieces []hotPiece) iter.Seq2[[]hotPiece, []int] {
+	return func(yield func([]hotPiece, []int) bool) {
+		indexes := make([]int, len(pieces))
+		for i, piece := range pieces {
+			indexes[i] = piece.index
+		}
+		for len(pieces) > 0 {
+			n := p.image.FitOneRead(indexes)
+			if !yield(pieces[:n], indexes[:n]) {
+				return
+			}
+			pieces, indexes = pieces[n:], indexes[n:]
+		}
+	}
 }
 
 // loadPieces reads and installs pieces that nobody waits for. What cannot be read stays pending.
