@@ -30,6 +30,9 @@ const (
 	guessesInWithin = 4
 	// leastWithin lets a server's load queue behind that of its own app.
 	leastWithin = 100 * time.Millisecond
+	// A tree of smallBytes takes less of a capped disk's allowance than its few dozen faults, each of which waits
+	// in its queue. A disk that needs over smallWithin for them is failing. See journal/design/capped-disks.md.
+	smallBytes, smallWithin = 5 << 20, 250 * time.Millisecond
 )
 
 // overwrite replaces the zeros that a page gets if it is read from outside before it is loaded, as ps reads a process's arguments.
@@ -160,7 +163,10 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
 		}
 	}
-	if bequest == nil && p.opts.Pace.Prices().Capped {
+	if prices := p.opts.Pace.Prices(); bequest == nil && prices.Capped {
+		if size.DiskBytes <= smallBytes && prices.StreamMB*time.Duration(size.DiskBytes>>10)/1024 <= smallWithin {
+			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
+		}
 		return pace.LoadLimits{}
 	}
 	within, guess := p.opts.WholeWithin, p.opts.WholeWithin/guessesInWithin

@@ -71,6 +71,25 @@ func TestATreeIsLoadedWholeOnlyIfItFits(t *testing.T) {
 	}
 }
 
+func TestACappedDiskLoadsASmallTreeWholeUnlessItIsFailing(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "heap"), "3")
+	isWholeAfter := func(read time.Duration) bool {
+		node := pace.New(pace.Options{Pressure: func() float64 { return 0 }})
+		done, err := node.IO(t.Context(), pace.WorkingSet, "other", 32*megabyte)
+		require.NoError(t, err)
+		time.Sleep(read)
+		done()
+		require.True(t, node.Prices().Capped)
+		s.Sleep()
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin, o.Image.Pace = time.Microsecond, node }))
+		s.do("scan", 0, 3*megabyte/image.PageSize)
+		return s.Pager.IsWhole()
+	}
+	require.True(t, isWholeAfter(100*time.Millisecond))
+	require.False(t, isWholeAfter(4*time.Second))
+}
+
 func TestATreeIsLoadedWholeOnlyWhileItsWakesHaveShownThatPagingIsDear(t *testing.T) {
 	t.Parallel()
 	const pages = 4 * megabyte / image.PageSize
