@@ -33,6 +33,6 @@ As on Heroku it counts only when the app is made, so no app that exists changes.
 - Defaults yield to every other source, and development switches in them are turned off as in a `.env`. A secret is stored as if set by hand, or a blank in `.env` would replace it at the next deploy.
 - `postdeploy` is part of the first release's migration. Run afterwards, it could not help an app that needs its tables to boot, and a lost client would leave it undone. So it cannot call the app.
   It follows a `release:` line, as on Heroku, but precedes a detected migration, after which Rails would refuse a `db:schema:load`. With an outside database it is not run.
-- Two first deploys that overlapped each made a secret and ran `postdeploy`. Such a deploy now says `?first=true`, and the node refuses it if the app has a release by then. Earlier nodes ignore that.
+- Two first deploys that overlapped each made a secret and ran `postdeploy`. Such a deploy now says `?first=true`, and the node refuses it if the app has a release by then. So does one that makes a new Rails app's key. Earlier nodes ignore that.
   If a node dies in a first deploy, the database stays, and the next deploy runs `postdeploy` on it again.
 - Expo and others use the same name, so any other shape reads as empty. `formation`, `buildpacks` and Dokku's keys are not read.
