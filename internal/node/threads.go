@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"tidewell/internal/trial"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +19,7 @@ const slotsPerCore, enoughSlots = 4, 64
 func allowBlockingThreads() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		cores := runtime.GOMAXPROCS(0)
-		runtime.GOMAXPROCS(max(cores, min(slotsPerCore*cores, enoughSlots)))
+		runtime.GOMAXPROCS(max(cores, min(int(trial.Num("slots", slotsPerCore))*cores, enoughSlots)))
 	}
 }
 

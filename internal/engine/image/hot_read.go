@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"tidewell/internal/pace"
 )
@@ -98,6 +99,50 @@ func (img *Image) ReadHot(ctx context.Context, class pace.Class, index int) (pie
 		piece.stored, err = img.readRecords(ctx, class, img.hot.places[index])
 	}
 	return piece, err
+}
+
+// FitOneRead returns how many of those pieces, from the first on, are worth reading together.
+func (img *Image) FitOneRead(indexes []int) (count int) {
+	if img.hot.places == nil {
+		return 1
+	}
+	for bytes := 0; count < len(indexes); count++ {
+		for _, at := range img.hot.places[indexes[count]] {
+			bytes += int(at.Size)
+		}
+		if bytes > maxPieceBytes {
+			break
+		}
+	}
+	return max(count, 1)
+}
+
+// ReadHotTogether is ReadHot for as many pieces as FitOneRead allows. Release each.
+func (img *Image) ReadHotTogether(ctx context.Context, class pace.Class, indexes []int) (pieces []Piece, _ error) {
+	if len(indexes) == 1 {
+		piece, err := img.ReadHot(ctx, class, indexes[0])
+		return []Piece{piece}, err
+	}
+	var places []hotPlace
+	for _, index := range indexes {
+		places = append(places, img.hot.places[index]...)
+	}
+	all, err := img.readRecords(ctx, class, places)
+	if err != nil {
+		return nil, err
+	}
+	var released atomic.Int32
+	share := []*buffer{{giveBack: func(*buffer) {
+		if int(released.Add(1)) == len(indexes) {
+			all.release()
+		}
+	}}}
+	rest := all.records
+	for _, index := range indexes {
+		ids := img.hot.pieces[index]
+		pieces, rest = append(pieces, Piece{stored{rest[:len(ids)], share}, img, ids, class}), rest[len(ids):]
+	}
+	return pieces, nil
 }
 
 // Release gives the piece's buffers back.

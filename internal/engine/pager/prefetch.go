@@ -2,8 +2,10 @@ package pager
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
+	"tidewell/internal/trial"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,26 +60,50 @@ func (p *Pager) prefetch() {
 	p.watch.toMissBehind.Store(int64(policy.MissesForBehind(len(later) * image.MaxReadPages)))
 	turns := make(chan struct{}, hotReadsInFlight)
 	var reads sync.WaitGroup
-	reads.Add(len(installed))
-	for _, piece := range installed {
+	for pieces, indexes := range p.readTogether(installed) {
+		reads.Add(1)
 		p.beforeRunning(func() error {
 			turns <- struct{}{}
-			packed, err := p.image.ReadHot(p.ctx, pace.WorkingSet, piece.index)
+			packed, err := p.image.ReadHotTogether(p.ctx, pace.WorkingSet, indexes)
 			<-turns
 			reads.Done()
 			if err != nil {
 				return err
 			}
-			return p.installPiece(piece, packed)
+			for i := 1; i < len(pieces); i++ {
+				p.beforeRunning(func() error { return p.installPiece(pieces[i], packed[i]) })
+			}
+			return p.installPiece(pieces[0], packed[0])
 		})
 	}
 	p.beforeRunning(p.prefetchZeros)
 	p.tasks.Go(func() {
 		reads.Wait()
 		if wait.On(p.ctx, p.watch.wantsBehind) == nil {
+			trial.Log("B", p.opts.Stack, p.dir, len(later))
 			p.loadPieces(later)
 		}
 	})
+}
+
+// readTogether yields the pieces that each read should bring, and their indexes.
+func (p *Pager) readTogether(pieces []hotPiece) iter.Seq2[[]hotPiece, []int] {
+	return func(yield func([]hotPiece, []int) bool) {
+		indexes := make([]int, len(pieces))
+		for i, piece := range pieces {
+			indexes[i] = piece.index
+		}
+		for len(pieces) > 0 {
+			n := p.image.FitOneRead(indexes)
+			if !trial.On("merge") {
+				n = 1
+			}
+			if !yield(pieces[:n], indexes[:n]) {
+				return
+			}
+			pieces, indexes = pieces[n:], indexes[n:]
+		}
+	}
 }
 
 // loadPieces reads and installs pieces that nobody waits for. What cannot be read stays pending.

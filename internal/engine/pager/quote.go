@@ -20,7 +20,8 @@ type quote struct {
 	policy.Prices
 	memoryIsShort bool
 	spins         bool // waiting without sleeping takes no core that others want
-	diskCore      int  // see urgent.DiskCore
+	capped        bool
+	diskCore      int // see urgent.DiskCore
 	at            time.Time
 	outdated      atomic.Bool
 }
@@ -39,6 +40,6 @@ func (p *Pager) askForQuote(diskCore int) {
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < spinPressure, diskCore: diskCore, at: time.Now(),
+		spins: prices.Pressure < spinPressure, capped: prices.Capped, diskCore: diskCore, at: time.Now(),
 	})
 }

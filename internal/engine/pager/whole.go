@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"tidewell/internal/trial"
 	"time"
 
 	"tidewell/internal/engine/image"
@@ -70,6 +71,7 @@ func (p *Pager) startWhole() {
 	if memories == 0 {
 		return
 	}
+	trial.Log("W", p.opts.Stack, p.dir, size.DiskBytes, size.MemoryBytes)
 	p.wholeMemories, p.workingSetBytes, p.bequest = memories, size.MemoryBytes, bequest
 	p.opts.LoadShared = p.opts.LoadShared || memories == len(p.stores)
 	p.beforeRunning(func() error {
@@ -120,6 +122,7 @@ func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize
 		if bequest != nil {
 			pages -= bequest.pages
 		}
+		trial.Log("S", p.opts.Stack, p.dir, memories, len(p.originals), p.sizeOf(pages).DiskBytes>>10, pages, p.layout.Toll, p.opts.Pace.Prices().Capped, p.opts.Pace.Prices().Pressure)
 		if size = p.sizeOf(pages); p.opts.Eager {
 			return p.opts.Pace.BookLoad(size), size, memories
 		}
@@ -161,6 +164,12 @@ func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLim
 		}
 	}
 	if bequest == nil && p.opts.Pace.Prices().Capped {
+		if float64(size.DiskBytes) <= trial.Num("whole", 0)*(1<<20) {
+			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
+		}
+		return pace.LoadLimits{}
+	}
+	if float64(size.MemoryBytes) > trial.Num("mostwhole", 1e9)*(1<<20) {
 		return pace.LoadLimits{}
 	}
 	within, guess := p.opts.WholeWithin, p.opts.WholeWithin/guessesInWithin
