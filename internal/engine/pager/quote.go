@@ -20,6 +20,7 @@ type quote struct {
 	policy.Prices
 	memoryIsShort bool
 	spins         bool // waiting without sleeping takes no core that others want
+	waiting       int
 	capped        bool
 	diskCore      int // see urgent.DiskCore
 	at            time.Time
@@ -40,6 +41,6 @@ func (p *Pager) askForQuote(diskCore int) {
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < spinPressure, capped: prices.Capped, diskCore: diskCore, at: time.Now(),
+		spins: prices.Pressure < spinPressure, waiting: node.Waiting(stack), capped: prices.Capped, diskCore: diskCore, at: time.Now(),
 	})
 }

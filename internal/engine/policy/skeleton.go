@@ -17,6 +17,9 @@ const leastSkeletonFaults = 4
 
 // isBought reports whether the skeleton around a position is on its way.
 func (f *Forecast) isBought(position int) bool {
+	if f.AllBought {
+		return true
+	}
 	for _, size := range skeletonSizes {
 		if f.ranges[area{Around(position, size), true}].bought {
 			return true
