@@ -173,3 +173,9 @@ func (d Data) Check(v Visit, a Answer, cacheMayBeEmpty bool) error {
 	}
 	return nil
 }
+
+// WithSet returns the visit with other fixed records.
+func (v Visit) WithSet(set int) Visit {
+	v.set = set
+	return v
+}
