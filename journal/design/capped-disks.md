@@ -1,6 +1,6 @@
 # A capped disk gets no guesses in bulk
 
-Topic: Speed under load. On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's.
+Topic: Speed under load. On a disk under 500 MB/s a wake loads only parts of up to 5 MB whole, makes no early stream, and reads a small skeleton by whole windows. In a short form `slow-disk`'s median is 0.23 to 0.45 of the release's.
 
 ## The problem
 
@@ -16,7 +16,7 @@ A disk counts as capped once 32 MB of working sets and streams have taken 2 ms o
 | | On a capped disk |
 |---|---|
 | Windows | A fault on a small heap's skeleton brings its whole window |
-| Whole loads | None, unless the working set is half of the part, or forked workers would share it |
+| Whole loads | None, unless the part [is small](#when-requests-run-out), the working set is half of it, or forked workers would share it |
 | Streams | Only once the faults have cost half a second, and as much as the stream would |
 
 ## Each one's gain
@@ -49,8 +49,34 @@ With that rule, and `--heap-mb 512`:
 | `53947997` | 615, 648, 442 | 1,223, 1,250, 1,039 | 1,493, 1,487, 1,306 | 21, 24, 16 | 26, 20, 2 |
 | Now | 506, 389, 361 | 843, 872, 810 | 1,148, 1,051, 1,125 | 19, 11, 13 | 14, 6, **15** |
 
-No request was missed. "Now" has all changes since the release. Its medians are 0.60, 1.01 and 0.62 of the release's, and 0.82, 0.60 and 0.82 with the larger heaps, so **the target of 0.6 is missed.** A node that has just started spends its first second finding out that its disk is capped.
+No request was missed. "Now" has all changes since the release. Its medians are 0.60, 1.01 and 0.62 of the release's, and 0.82, 0.60 and 0.82 with the larger heaps, so the target of 0.6 was still missed. A node that has just started spends its first second finding out that its disk is capped.
 
 **Not built:** windows for a large heap's records on such a disk. With 512 MB one of 64 pages spares a third of the faults, for the bytes of three requests.
 
-**Tests.** `TestACappedDiskIsAskedForWholeWindowsOfASmallSkeleton`, `TestACappedDiskStreamsASmallHeapOnlyForALongChain` and `TestATreeIsLoadedWholeOnlyIfItFits`.
+## When requests run out
+
+With those rules a storm made 7,000 to 8,500 reads, up to 3,000 a second, and had bytes to spare. About 1,200 were pieces of working sets, of 70 to 160 KB on average. About 900 were PostgreSQL's faults, one after another through the disk's queue.
+We had thrown its whole load out with the apps'.
+
+| Change | Rule |
+|---|---|
+| Pieces together | On any disk, neighbouring pieces of a working set share a read of up to 512 KB |
+| Small parts | A part of up to 5 MB on the disk is loaded whole, unless that would take over 250 ms |
+
+`exp/side.sh slow-disk` of `fd391674` ran five variants side by side on a quiet machine, each with six cores and a cap of its own, in the form with `--heap-mb 512`. Three seeds:
+
+| 36 to 38 wakes a run | p50 | p90 | Slowest | Wakes refused | Next requests refused, of about 150 |
+|---|---|---|---|---|---|
+| `53947997` | 551, 837, 660 | 1,563, 1,441, 1,988 | 2,356, 1,829, 3,900 | 2, 0, 2 | 2, 16, 2 |
+| Before | 451, 321, 499 | 1,570, 827, 1,198 | 4,303, 920, 1,767 | 0 | 36, 0, 0 |
+| **Both changes** | **227, 195, 298** | 802, 556, 911 | 957, **1,154**, 1,687 | 0 | 0 |
+| … with parts of up to 10 MB | 229, 373, 392 | 1,835, 1,016, 1,092 | 3,324, 1,423, 1,855 | 0 | 1, 0, 0 |
+| Neither, but a chain of over 300 faults pauses 3 ms at each while a younger wake waits | 242, 273, 332 | 1,219, 912, 962 | 2,664, 1,083, 2,551 | 0 | 0, 6, 0 |
+
+So the median is 0.41, 0.23 and 0.45 of the release's. The release was slower here than [alone](../runs/scenarios-beside-53947997.md), where it took 503 to 549; against that the ratio is 0.4 to 0.6.
+A time limit ended each run after two storms, so the rows were not audited. The bound of 250 ms came later. The true form has not run, and the goal of 500 ms is missed by a quarter of the wakes.
+
+**The two were not timed apart.** The mean wait for the servers' faults, which is the whole load's, went from 100, 73 and 127 ms to 54, 23 and 88. That for pages went from 63, 78 and 122 to 60, 59 and 50, though it now includes those loads.
+The pause helps the median too, but the long chains pay for it, so it was left out. It was not tried together with the others.
+
+**Tests.** `TestACappedDiskLoadsASmallTreeWholeUnlessItIsFailing`, `TestPiecesThatPackWellShareAReadWhichOutlastsTheFirstsRelease`, `TestACappedDiskIsAskedForWholeWindowsOfASmallSkeleton`, `TestACappedDiskStreamsASmallHeapOnlyForALongChain` and `TestATreeIsLoadedWholeOnlyIfItFits`.

@@ -20,7 +20,7 @@ Six requests on new routes are about 1,300 reads in a row, so that difference is
 | | Rule | Stands |
 |---|---|---|
 | Records | In a process that lacks over 256 MB, faults on pages that do not pack get no windows, and a burst's first 1,500 do not count towards a stream. A crowd's do | Yes |
-| Queue | Once there are 1,500, all of them count, since that is a queue of requests and no page load | Yes |
+| Queue | Once there are 1,500, all of them count, since that is a queue of requests and no page load | Yes, but [a page load may have more](threads-abreast.md) |
 | One read | For 3 ms after a stack's fault, other stacks' bulk has one large read in flight | Yes |
 | Counting | A store's missing pages are counted at every 32nd fault. Each count took 6 µs a GB, under a lock | Yes |
 | Skeleton | With several requests waiting, a large heap's skeleton is bought sooner | No: `f25c8105` |

@@ -46,6 +46,24 @@ That one thread's slack was then switched from outside, storm by storm, in the o
 It saves 35 ms a wake, or 4%. But a burst with more waiting threads than slots would stand still four times as long, which is what [four slots a core](wake-cpu.md#many-at-once) were for, and these storms had no such burst.
 With no gain in the wait and that risk untimed, it was left out. It deserves a quiet run of `small` and `burst`.
 
+## The surge of `small`
+
+`perf` took both cores for the first 2.2 s of four storms of `441b5d3e`, on a machine with much steal. The nodes had 64% of the busy time.
+
+| Share of the nodes' time | Where |
+|---|---|
+| 19% | Faults with windows: two fifths to place the pages, mostly in the kernel's allocator |
+| 17% | Other faults, and the workers' waiting. Escorts are 3% |
+| 12% | Working sets |
+| 8% | Raft and the peer connections |
+| 4% each | Loads; Go's scheduler |
+| 3% each | Saves; sandboxes |
+
+Again there is no large waste. The one cut was to look a row of page hashes up once for each run of blocks, where that had been 1%. [Pieces that share a read](capped-disks.md#when-requests-run-out) spare some calls too. Neither was timed here.
+
+`fd391674` has switches for no escorts under pressure, pages that cost more under pressure, two slots a core, and no whole loads over 32 MB. **Their one run gave nothing:** six clusters side by side on one disk had not made their first standby copies within its 115 s.
+So `small` is as it was, and why its median is worse than the release's is not known. On the busy machine its nodes took their disk for a capped one, which the quiet run's few wakes did not.
+
 ## A wrong lead
 
 Three writes to `/proc/sys/net` took 20 ms for each sandbox. A lookup there compares the name with every network namespace's, under one lock. Most of the time was spinning on that lock, on a machine with many other clusters.
