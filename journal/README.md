@@ -99,7 +99,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [bursts-at-the-door](design/bursts-at-the-door.md) | On a slow, full disk, a longer hold spares most refusals in a model, but real runs showed no gain. Stands: no. |
-| Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
+| Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake loads only parts of up to 5 MB whole, makes no early stream, and reads a small skeleton by whole windows. In a short form `slow-disk`'s median is 0.23 to 0.45 of the release's. |
 | Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages. |
 | Speed under load | [choosing-a-node](design/choosing-a-node.md) | A wake goes to a holder with a quarter less steal, a takeover boots on the calmer survivor, and steal is not blamed on the disk. In a model that cuts late wakes by a fifth; no choice between two holders reaches the target. Stands: yes. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
@@ -119,8 +119,9 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [small-wakes-cpu](design/small-wakes-cpu.md) | No part is over a quarter of the nodes' time, and half of it is not the wake's own. A slower monitor thread saved 4% and no wait, and was left out. Stands: yes. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
-| Speed under load | [storm-roofline](design/storm-roofline.md) | What the disk, the cores and serial reads allow in each storm, and how near whole restores and windows came. Stands: yes. |
+| Speed under load | [storm-roofline](design/storm-roofline.md) | The slowest wakes wait for a busy host, or for a chain of 1,100 to 2,000 reads that nothing predicts. Such a chain takes about twice its floor. Stands: yes. |
 | Speed under load | [storm](design/storm.md) | A shelf for reads on a guess; wakes are offered to standbys. Stands: the ideas; paging-policy and scheduling replaced the rules. |
+| Speed under load | [threads-abreast](design/threads-abreast.md) | Threads that fault on one page share its read, and a page load may end before its records buy a stream. Go's page loads read about half as much. Stands: yes. |
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
