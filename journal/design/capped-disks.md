@@ -55,7 +55,7 @@ No request was missed. "Now" has all changes since the release. Its medians are 
 
 ## When requests run out
 
-With those rules a storm made 7,000 to 8,500 reads, up to 3,000 a second, and had bytes to spare. About 1,200 were pieces of working sets, of 70 to 160 KB on average. About 900 were PostgreSQL's faults, one after another through the disk's queue.
+With those rules a storm made 7,000 to 8,000 reads, up to 3,000 a second, and had bytes to spare. 600 to 1,300 were pieces of working sets, mostly of under 200 KB. About 1,000 were PostgreSQL's faults, one after another through the disk's queue.
 We had thrown its whole load out with the apps'.
 
 | Change | Rule |

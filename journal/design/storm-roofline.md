@@ -34,7 +34,7 @@ Neither cores nor bandwidth bind: the machines idled two thirds of the time, and
 - **40 to 55 ms before the request is passed on,** against [a floor of about 10](before-the-app-runs.md), and 20 on the way to the home.
 - **A fault costs two to three times the disk's latency.** [On a calm machine](one-core-for-a-chain.md#what-a-chain-is-made-of) that is 14 µs before the read, 100 for it, and 31 after. No step of the pager's is over 7.
 
-Nine faults in ten are the requests' own records. Each address is known only once the fault before it has ended, so only a prediction of the app's data would shorten the chain.
+Six faults in seven are the requests' own records. Each address is known only once the fault before it has ended, so only a prediction of the app's data would shorten the chain.
 A stream is no way out: 512 MB take as long as the chain does, and slow it threefold meanwhile. [Buying the skeleton sooner](threads-abreast.md#what-lost-or-was-not-built) spared no faults.
 
 **So on calm hosts the design is at about the allowed rate, 6 late of 1,023, and on shared hosts it misses.** What is left to gain there is in choosing the machine, and in cores that a node has to itself.

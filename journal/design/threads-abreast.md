@@ -9,7 +9,7 @@ A log of every fault showed two causes.
 
 1. **Requests for one route touch the same pages at the same time.** Each thread's fault read the page again. The forecast took the second for a scan and the third for a chunk that is worked through.
    In one wake a quarter of 1,486 faults so got a window. Those count towards a stream, a scan's fourfold.
-2. **A record of Go's takes two faults,** since its key lies apart from its body. A page load has about 2,000, and the stream began at 1,500. In one trace a read then went from 0.25 to 0.85 ms, and the last 160 faults took 150 ms.
+2. **A record of Go's takes two faults,** since its key lies apart from its body. A page load has about 2,000, and the stream began at 1,500. In one trace a read then went from 0.25 to 0.85 ms, and the last 140 faults took 130 ms.
 
 | Change | Rule |
 |---|---|
