@@ -65,6 +65,10 @@ The fleet's names had no stacks behind them, and no shard was at rest.
 
 So the call always kept the 200 ms that were asked for. The program missed them at times for the largest account there can be, with some 50 ms for its own start and printing.
 
+Three things were then changed, and not timed apart. A full page made the client ask for an empty one. One pattern with a bound of 999 took 5 ms to compile at each start. And each node read its 1,000 state files, 60% of the call's CPU, in one goroutine, and now has four.
+In one more run of the same size, with 1,000 own apps, the call took 69 ms and at most 109, and 84 after a rest. `tidewell ls` took 113 and at most 137. With 20 apps it took at most 174, while a test shared its cores.
+The usage of the account with 1,000 apps still takes 355 ms, and took 1,068 once.
+
 ## What was to go, and stays
 
 The plan was to delete the tenures of names and the roster, once each stack archived its own name, owner, domains and tombstone. Name and owner are now in the stack's folder. The rest was not built.

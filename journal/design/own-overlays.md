@@ -11,7 +11,7 @@ The release is known only at the wake. Its overlay is made unattached, in place 
 |---|---|
 | A new device number at each wake, so mapped files were read again | Digests are remembered by the device beneath. Leaving the device out would let files of two file systems pass for one |
 | Files and folders differ in device | The second layer, which Linux insists on, is for data only, and so does not count as a file system. The first try, `xino=on`, changed inode numbers and wrote a line to the kernel's log at every mount |
-| Changes beneath are not seen | A remount drops each name that nobody holds. The system's overlays get one every second, and a release's after a mend and before a boot or a command |
+| Changes beneath are not seen | A remount drops each name that nobody holds. The system's overlays get one every second, or [every 10 s while the stack is idle](resting.md#the-second-round), and a release's after a mend and before a boot or a command |
 | A held file stays old even so, and `/proc` no longer calls it deleted | Held files are compared with those beneath. If one differs, the stack is outdated, and later sandboxes get new overlays. Their locks then miss the earlier sandboxes' |
 | So an updated program that the app started got the app's old libraries, and failed | Every 10 s the app's held files are compared, and the new overlay's is mounted on each that differs. Replacing the whole of `/usr` would part the app from all its locks. A whiteout in an upper layer would change inode numbers. PostgreSQL is left out, as it must keep its modules. The check's cost was not measured |
 | And a sleep sealed an image that could not wake | A file with no link left is saved as a deleted one |

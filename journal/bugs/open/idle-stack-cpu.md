@@ -1,17 +1,13 @@
-# An awake stack that does nothing takes two thirds of the CPU that it did, and the aim is half.
+# An awake stack that does nothing takes about 0.6 of the CPU that it did, and the aim is half.
 
 Status: partly fixed. Rank C.
 
-**Found by** the developer, a model, with `tidelab bench idle-awake`, run side by side with `53947997` on a busy machine. In % of a core for each stack, beyond what the nodes take while the stacks sleep:
+**Found by** the developer, a model, with `tidelab bench idle-awake`, run side by side with `53947997` on a busy machine.
 
-| | `53947997` | After [the fewer polls](../../design/resting.md) |
-|---|---|---|
-| Seven on one node | 0.62, 0.88 | 0.42, 0.55 |
-| Two on each of three | 1.00 | 0.65 |
+**How it shows.** After [two rounds of fewer polls](../../design/resting.md#the-second-round), four pairs gave 0.47, 0.62, 0.66 and 0.74 of the release's CPU for each stack, beyond what the nodes take while the stacks sleep.
+With the nodes' own resting counted in, they gave 0.40 to 0.49. No pair has run on a quiet machine.
 
-With the nodes' own resting, the one pair that has it gave 9.3 against 4.9 for all seven.
+**Cause.** Much of the rest is the programs' own, and the same in both. Redis's ticks take 0.07 to 0.09% of a core. The measured minute also has a new database's first autovacuum, with its page faults and its replicated writes.
+The node's largest polls are now the walk of `/etc` and each app's held files, every 10 s, and the survey each minute.
 
-**Cause.** The stack's programs take 0.14, mostly Redis's ticks and PostgreSQL's background writer. In a profile of the nodes, half was Go's scheduler waking for polls. The largest of those are the look at free memory four times a second,
-each sandbox's refresh of its overlays each second, and the survey of mapped files each minute.
-
-**Why it is open.** A rarer look at memory would delay a storm's first reclaim, and a rarer refresh would show an updated file later. Both would need to follow events instead. No test holds this, as it is a benchmark's figure.
+**Why it is open.** Each of those is about 3% of the figure, and would have to follow events. No test holds this, as it is a benchmark's figure.
