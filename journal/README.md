@@ -270,7 +270,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | C | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | partly fixed |
-| [idle-stack-cpu](bugs/open/idle-stack-cpu.md) | C | An awake stack that does nothing takes two thirds of the CPU that it did, and the aim is half. | partly fixed |
+| [idle-stack-cpu](bugs/open/idle-stack-cpu.md) | C | An awake stack that does nothing takes about 0.6 of the CPU that it did, and the aim is half. | partly fixed |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
