@@ -10,7 +10,8 @@ import (
 	"tidewell/test/harness"
 )
 
-// Two apps have a packet behind a reset. One has read the error, and the other reads only at SIGTERM.
+// Three apps have a packet behind a reset. One has read both, one only the error, and one nothing.
+// An unread packet whose sender is gone puts a save off, so the last two read on at SIGTERM.
 func TestARestartLosesNeitherAResetNorThePacketBehindIt(t *testing.T) {
 	t.Parallel()
 	const source = `import http.server, os, signal, socket
@@ -38,20 +39,22 @@ class Handler(http.server.BaseHTTPRequestHandler):
 http.server.ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()
 `
 	c := harness.Start(t, harness.Options{})
-	home, names := c.Nodes[0], []string{"read", "unread"}
+	home, names := c.Nodes[0], []string{"read", "half-read", "unread"}
 	folder := harness.Folder(t, map[string]string{"Procfile": "web: /usr/bin/python3 app.py", "app.py": source})
 	for _, name := range names {
 		c.Deploy(name, folder, "--node", home.Name, "--idle", "1h")
 		c.Tidewell("redis", name, "SET", "note", "kept")
 	}
+	require.Equal(t, "reset", c.GetPatiently(home, "half-read", "/read").Body)
 	require.Equal(t, "reset", c.GetPatiently(home, "read", "/read").Body)
+	require.Equal(t, "reset goodbye", c.GetPatiently(home, "read", "/read").Body)
 
 	home = c.Owner("unread")
 	home.Stop(c.Context())
 	c.Restart(home)
 
-	require.Equal(t, "reset goodbye", c.GetPatiently(home, "read", "/read").Body, "it keeps its memory and its packet")
-	require.Equal(t, "reset goodbye end", c.GetPatiently(home, "read", "/read").Body)
+	require.Equal(t, "reset goodbye end", c.GetPatiently(home, "read", "/read").Body, "it keeps its memory")
+	require.Equal(t, "reset goodbye end end", c.GetPatiently(home, "half-read", "/left").Body, "it is told to stop, and finds its packet")
 	require.Equal(t, "reset goodbye end", c.GetPatiently(home, "unread", "/left").Body, "it is told to stop, and finds both")
 	for _, name := range names {
 		require.Contains(t, c.Tidewell("redis", name, "GET", "note"), "kept", name)

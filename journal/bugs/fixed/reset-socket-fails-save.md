@@ -17,4 +17,4 @@ Refusing the state would cost such an app its memory at every sleep.
 **The whole fix.** We now pay that: a clean stop is better than a lost error. A save leaves the error alone, and waits for the app to read it, as for other passing state.
 
 **Tests.** `TestPassingStateIsBusy`, case `packets_behind_a_reset`, and `TestStateSurvivesSleeps`, case `unix_sockets_that_were_reset`.
-`TestPacketsBehindAResetSurviveSleepsOnceItIsRead` and the long `TestARestartLosesNeitherAResetNorThePacketBehindIt` follow the error and the packet through sleeps and a restart.
+`TestPacketsBehindAResetPutASaveOff` and the long `TestARestartLosesNeitherAResetNorThePacketBehindIt` follow the error and the packet through saves and a restart. [Since a later fix](hidden-kernel-state.md) the save waits for the packet to be read too.
