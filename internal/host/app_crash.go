@@ -100,7 +100,9 @@ func (a *appPart) admitWorkers() {
 	for proc := range a.in.processes {
 		if proc.workersWait && proc.drained == nil && !wait.Closed(proc.cell.Init.Ended()) && a.countOutlived() < maxOutlived {
 			proc.workersWait, a.workersBegan = false, time.Now()
-			admitted = append(admitted, proc)
+			if !a.startWorkersOnceUnlocked(proc) {
+				admitted = append(admitted, proc)
+			}
 		}
 	}
 	a.in.mu.Unlock()

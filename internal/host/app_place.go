@@ -90,7 +90,9 @@ func (p *place) Fill(v deploy.Version, release app.Release, bundleDir, note stri
 	p.stepDown()
 	a.displace(p.net, drainLimit)
 	a.status = PartStatus{Note: note, Asked: time.Now(), Relieved: relieves}
-	proc.startWorkers()
+	if !a.startWorkersOnceUnlocked(proc) {
+		proc.startWorkers()
+	}
 	a.install(proc)
 }
 

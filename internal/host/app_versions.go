@@ -26,6 +26,7 @@ type versionState struct {
 
 	// The rest is guarded by Instance.mu.
 	workersWait bool          // for old versions to leave
+	endLockWait func()        // unless nil, ends their wait for RQ's lock. Call it without mu
 	drained     chan struct{} // nil until it is retired, and then closed with its last connection from Dial
 	hurried     chan struct{} // is made with drained, and gets a token when that is no longer waited for
 }

@@ -175,3 +175,47 @@ func TestADelayedJobRunsOnTimeThoughItsHomeHasDied(t *testing.T) {
 		})
 	}
 }
+
+// awaitEnd outlasts a lock of RQ's, and Celery's time between two looks for lost tasks.
+func awaitEnd(t *testing.T, c *harness.Cluster, name, job string) (lateMilli int) {
+	require.Eventually(t, func() bool {
+		log, _ := c.Command("logs", name).Output()
+		return strings.Contains(string(log), "ended "+job)
+	}, 3*time.Minute, time.Second)
+	late := starts(t, c, name, job)
+	t.Log("milliseconds late:", job, late)
+	require.Len(t, late, 1)
+	return late[0]
+}
+
+func requireDropsOne(t *testing.T, c *harness.Cluster, name string) {
+	preview, _ := c.Command("rewind", name, "--to", "0s").CombinedOutput()
+	require.Contains(t, string(preview), "RQ and Celery that this drops: 1.")
+}
+
+func TestRQsSchedulerOutlivesAReleaseAndACrash(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("rq", pythonFolder(t, "rq", "", "worker: "+rqWorker), "--idle", "1h")
+	c.Get(c.Live(), "rq", "/add?work=0&delay=0&name=first")
+	awaitEnd(t, c, "rq", "first")
+	c.Get(c.Live(), "rq", "/add?work=0&delay=25&name=released")
+	requireDropsOne(t, c, "rq")
+	c.Tidewell("env", "set", "rq", "A=1")
+	require.Less(t, awaitEnd(t, c, "rq", "released"), 5000)
+	c.Get(c.Live(), "rq", "/add?work=0&delay=20&name=crashed")
+	c.Owner("rq").Kill()
+	awaitEnd(t, c, "rq", "crashed")
+}
+
+func TestACeleryCountdownComesBackAfterACrash(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.Deploy("celery", pythonFolder(t, "celery", "", "worker: VISIBILITY=60 /usr/bin/python3 -m celery -A celery_jobs worker --concurrency 2"))
+	awaitLog(c, "celery", "worker is ready")
+	c.Get(c.Live(), "celery", "/add?work=0&delay=40&name=held")
+	awaitReason(c, "celery", "holds a task in its memory")
+	requireDropsOne(t, c, "celery")
+	c.Owner("celery").Kill()
+	awaitEnd(t, c, "celery", "held")
+}

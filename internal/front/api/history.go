@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/queues"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
@@ -61,6 +62,7 @@ func (a *API) previewRewind(w http.ResponseWriter, call stackCall) error {
 	current, _ := state.Release()
 	earlier, _ := state.FindRelease(point.Version)
 	preview.Variables = changedNames(current.Env, earlier.Env)
+	preview.Counted = queues.Counted
 	preview.QueuedJobs, err = verb.CountJobs(call.Context(), a.Stacks, call.id, state)
 	if _, moved := errors.AsType[*stack.Elsewhere](err); moved {
 		return err

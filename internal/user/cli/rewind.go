@@ -72,5 +72,5 @@ func (v *rewindVerb) describe(preview client.RewindPreview) string {
 	if preview.Uncounted != "" {
 		return text + " Its queued jobs could not be counted: " + preview.Uncounted
 	}
-	return text + fmt.Sprintf(" Queued jobs of BullMQ and Sidekiq that this drops: %d.", preview.QueuedJobs)
+	return text + fmt.Sprintf(" Queued jobs of %s that this drops: %d.", cmp.Or(preview.Counted, "BullMQ and Sidekiq"), preview.QueuedJobs)
 }

@@ -51,8 +51,9 @@ type RewindPreview struct {
 	Point Point `json:"point"`
 	// Variables names those that would change.
 	Variables []string `json:"variables,omitempty"`
-	// QueuedJobs counts BullMQ's and Sidekiq's, unless Uncounted says why not.
+	// QueuedJobs counts those of the libraries in Counted, unless Uncounted says why not. An earlier release names none, and counts BullMQ's and Sidekiq's.
 	QueuedJobs int64  `json:"queued_jobs"`
+	Counted    string `json:"counted,omitempty"`
 	Uncounted  string `json:"uncounted,omitempty"`
 	// UndoHasCache says that the way back would hold the cache too.
 	UndoHasCache bool `json:"undo_has_cache,omitempty"`

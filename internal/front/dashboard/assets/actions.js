@@ -49,7 +49,7 @@ async function planRewind(name, to) {
       `This takes the database, /data and code back to point ${id} (${label || cause}), with v${version}.`,
       `It discards all that was written to the database and /data since ${new Date(time).toLocaleString()}, ${duration(Math.max(0, Date.now() - Date.parse(time)))} ago. The present becomes a point, so another rewind can bring that back.`,
       preview.undo_has_cache ? "It empties the cache, and keeps a copy that such a rewind can load." : "It empties the cache for good.",
-      preview.uncounted ? `Its queued jobs could not be counted: ${preview.uncounted}` : `Queued jobs of BullMQ and Sidekiq that this drops: ${preview.queued_jobs ?? 0}.`,
+      preview.uncounted ? `Its queued jobs could not be counted: ${preview.uncounted}` : `Queued jobs of ${preview.counted ?? 'BullMQ and Sidekiq'} that this drops: ${preview.queued_jobs ?? 0}.`,
       ...effects,
     ],
     choices, path: `apps/${name}/rewind`, body: { to: id, made_at: time },
