@@ -189,7 +189,8 @@ func awaitEnd(t *testing.T, c *harness.Cluster, name, job string) (lateMilli int
 }
 
 func requireDropsOne(t *testing.T, c *harness.Cluster, name string) {
-	preview, _ := c.Command("rewind", name, "--to", "0s").CombinedOutput()
+	c.Tidewell("mark", name, "here")
+	preview, _ := c.Command("rewind", name, "--to", "here").CombinedOutput()
 	require.Contains(t, string(preview), "RQ and Celery that this drops: 1.")
 }
 
