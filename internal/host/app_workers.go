@@ -24,7 +24,11 @@ func (p *process) startWorkers() {
 	}
 	scratch, err := p.cell.OpenDir(sandbox.TempDir)
 	if err == nil {
-		err = errors.Join(scratch.Mkdir(service.ServingFolder, 0o755), scratch.Close())
+		defer scratch.Close()
+		err = scratch.Mkdir(service.ServingFolder, 0o755)
+	}
+	if uid := p.in.spec.ID.UID(); err == nil { // an image has only the tenant's files, and a worker may not have looked yet
+		err = scratch.Lchown(service.ServingFolder, uid, uid)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		p.in.log.Printf("the workers were not started: %v", err)
