@@ -27,7 +27,7 @@ func (p *process) startWorkers() {
 		defer scratch.Close()
 		err = scratch.Mkdir(service.ServingFolder, 0o755)
 	}
-	if uid := p.in.spec.ID.UID(); err == nil { // an image has only the tenant's files, and a worker may not have looked yet
+	if uid := p.in.uid; err == nil { // an image has only the tenant's files, and a worker may not have looked yet
 		err = scratch.Lchown(service.ServingFolder, uid, uid)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {

@@ -60,6 +60,25 @@ A worker acknowledges a task as it begins, so a task that runs and only waits sh
 
 So Celery sleeps only while it holds nothing. Beat is known by a worker's settings or a command line, since it leaves nothing in Redis.
 
+## After a release or a crash
+
+An RQ worker asks for its scheduler's lock as it starts, and then [not for ten minutes](../bugs/fixed/deploy-stalls-rq-scheduler.md). No expiry stood still: the platform started workers while the lock was taken.
+
+| Option | Outcome |
+|---|---|
+| Start new workers once the old version has gone | Not built. A long job would hold them up for 35 s, and a crash leaves no version to wait for |
+| Delete the lock at a boot | Not built. It names only a pid, so its holder's death is a guess |
+| Start them at once, and again when the lock is free | Not built. It could cut a job off |
+| Read the lock, and start them once it is free | Chosen. With RQ 1.13, a job was 0.4 s late after `env set`, and 41 s after a kill, in one run each. Both took over 10 minutes before |
+
+The price is that [a crash holds up all jobs](../bugs/open/crash-delays-rq-jobs.md) for that minute, where those without a delay ran at once. A lock that is renewed while no old version runs is not waited for.
+
+A freeze ends the wait, since nothing would after the wake. That passed with a freeze and a thaw, but with a real sleep the workers never began: the folder that lets them start was root's, and an image has only the tenant's files.
+So any sleep within 0.1 s of a promotion could have stranded them. The folder is now the tenant's.
+
+A Celery countdown is not lost in a crash. It stays in `unacked`, which keeps the app awake, until a worker finds it older than `visibility_timeout`. Workers look as they start and then every 100 s.
+With a timeout of 60 s and a countdown of 40 s, it ran once, 69 s late, with no visit and `--idle 3s`. The default hour was not waited for, and an undone rewind was not tried: it loads the same keys.
+
 ## A cron line's command
 
 It is claimed as a path's call is, and then runs as `tidewell run` does. The command is a field of its own at level 7: in the path's field, an earlier node would have requested it.

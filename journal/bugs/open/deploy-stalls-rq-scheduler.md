@@ -1,6 +1,6 @@
 # A new release or a crash can hold up RQ's delayed jobs for over ten minutes.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, at `12867e1b`.
 
@@ -12,7 +12,4 @@ A kill of an awake app's home showed the same, and so did `rewind --load-cache`.
 After a crash the dead worker's lock lasts for up to 61 s.
 RQ asks again only in its maintenance, when its wait for a job ends and 10 minutes have passed. By its code, it would do the same on any machine.
 
-**Meanwhile.** With `worker: sleep 5; exec rq worker --with-scheduler` the job was 0.8 s late. An app with files in `/data` stops its old version first, and its job was on time too.
-Neither helps after a crash. A `restart` finds the lock free once a minute has passed, though that was not tried.
-
-**A fix** would start an RQ app's new workers only once the old ones have given the lock up, and delete the lock at a boot when no worker runs.
+**Fix.** The overlap and the prompt boot are the platform's, so [its workers now wait for the lock](../../design/wake-for-work.md#after-a-release-or-a-crash). A crash [still costs a minute](../open/crash-delays-rq-jobs.md).

@@ -1,6 +1,6 @@
 # Before a rewind, the count of dropped jobs leaves out those of RQ and Celery.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, at `12867e1b`.
 
@@ -8,4 +8,5 @@ Status: open. Rank C.
 
 **Cause.** `CountJobs` is older than the node's reading of those two queues.
 
-**Meanwhile.** Look at the queue first. The point `before rewind` keeps a durable cache, and an undo with `--load-cache` brings its jobs back.
+**Fix.** It counts RQ's waiting, scheduled, deferred and running jobs, and Celery's queues and `unacked`. An unknown list of RQ's, or a binding that is not understood, gives "could not be counted".
+The answer names the libraries that it has counted, so a new client claims no more than an earlier node knows. Celery's bindings may have any prefix, which costs a second scan of the keys.
