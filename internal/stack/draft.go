@@ -22,6 +22,7 @@ const (
 	smallRestBytes, copyPatience = 64 << 20, 500 * time.Millisecond
 	mostRounds                   = 8
 	// Stacks with up to leavingBytes in all are drafted at once. More would share the disk with the last copies, for which requests are held.
+	// See journal/design/what-a-roll-waits-for.md.
 	leavingBytes = 3 << 29
 )
 

@@ -62,7 +62,7 @@ Taking any sleep once 24 hours are nearly over would have kept the old deadline,
 A survey that met a stack in mid-wake or mid-sleep took its parts for current, and the next began their periods anew. That had only made `status` flicker, but a stack that sleeps often would now never have been due. Such a survey keeps what the last one found.
 So does one that a whole sleep or wake has overtaken. We had missed that case, and 1 of 12 runs of a test of renewals on four busy cores met it: `status` called the stack current, and its periods began anew.
 
-A test of renewals also woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake.
+A test of renewals also woke on a stack's kept overlay, found the former `node` there, and booted. The likely cause is that the file was still held at the overlay's last refresh; a test can bring that about. An overlay that has met an update is now refreshed once more, at its next wake. [That was not enough](../bugs/fixed/renewed-image-meets-old-library.md).
 
 ### On a quiet machine
 
@@ -79,7 +79,7 @@ One run of `de064b76`, on 32 cores with Linux 6.18.44 and one disk for three nod
 | Next requests | 3,479 | 19 | 53 | 981 | 3,228 | 0 |
 
 Nothing was refused, no cache was emptied and nothing booted for the kernel, but [the 500 ms are missed](../bugs/open/roll-holds-busy-apps.md). The patch took 183 s, and a node's stop 6 to 8 s.
-We had expected no sleeper to be left for 40 s. The three cold wakes whose times were kept came 74 to 80 s into the update, so the likely cause is that the renewal of an app keeps its stack awake, and the client waits for a sleep.
+We had expected no sleeper to be left for 40 s. The three cold wakes whose times were kept came 74 to 80 s into the update, so the likely cause is that the renewal of an app keeps its stack awake, and the client waits for a sleep. [A later trace](what-a-roll-waits-for.md) found another.
 
 The fleet's scripts, once each on a busy machine: `kernel_patch_boots` (with and without `--unprepared`), `new_machines_stay_empty`, `update_stops_busy_app` and `reboot_beside_dead_node` said "right".
 `busy_stack_pauses` did not, with stops of 0.55, 0.38 and 0.39 s. Nor did `wake_after_renewal`, with 336, 454 and 610 ms against 97, 160 and 251 before the update.

@@ -1,13 +1,13 @@
-# A roll of reboots can hold a busy app's requests for up to 4 s, and a visitor who meets a sleeper's renewal waits for its boot.
+# A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot.
 
 Status: open. Rank C.
 
 From the developers' own runs; they are models.
 
-**How it shows.** In [the one run of `rolling`](../../design/rolling.md#on-a-quiet-machine), awake requests had a p99 of 989 ms during the kernel patch, and 4 of 61 wakes during the libc update were cold. Nothing was refused or lost.
+**How it shows.** In [the latest run of `rolling`](../../design/what-a-roll-waits-for.md#measured), 145 of 34,565 awake requests and 7 of 193 wakes took over 500 ms. None was cold or refused.
 
-**Cause.** Not traced on that machine. Each turn holds a busy stack twice: `prepare-reboot` saves it with its keys, it wakes again at once, and the stop does the same. Both are likely to cost more than a plain stop, since Redis is stopped and its keys stored while requests wait.
-To leave busy stacks to the stop would halve the holds, but `prepare-reboot` could then not tell of a cache that cannot be kept.
+**Cause.** Each turn holds a busy stack twice, for `prepare-reboot` and for the stop, and a hold's median is 0.6 to 0.7 s. About 0.1 s of that passes before the freeze, 0.2 to 0.3 in the save, and in a stop 0.25 in the copy.
+One app's save took 4.8 s, which is not traced. A visitor can also meet a sleeper that is being saved for the reboot.
 A sleeper that has gone unused for long enough is still renewed by a stop. That run's short `--renew-within` makes that 40 s, where the default has 10 minutes.
 
 **Test.** `tidelab bench rolling`.
