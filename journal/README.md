@@ -161,6 +161,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
 | The cluster and its front | [terminal](design/terminal.md) | The node makes each command's terminal in a file system of its own, and the client goes raw only once the node has agreed. |
 | The cluster and its front | [visitors-address](design/visitors-address.md) | Requests reach an app from a private address that it trusts as a proxy's, and that nothing takes for the machine's own. |
+| The cluster and its front | [what-a-roll-waits-for](design/what-a-roll-waits-for.md) | Large stacks leave in turns, a stack that stays waits for no copy, and a late visit puts a renewal off. Stands: yes. |
 
 ## Runs
 
@@ -289,7 +290,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
 | [rewind-counts-no-python-jobs](bugs/open/rewind-counts-no-python-jobs.md) | C | Before a rewind, the count of dropped jobs leaves out those of RQ and Celery. | open |
-| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 4 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
+| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
