@@ -12,7 +12,7 @@ const (
 	Refusal = Promise - 100*time.Millisecond
 	// Hold is how long the proxy keeps a request for its app. It leaves a busy node time to refuse.
 	Hold = Refusal - 400*time.Millisecond
-	// Queue is the longest that the home keeps a request in line for its app.
+	// Queue is how long the wake of an app may wait for its turn.
 	Queue = Hold - 500*time.Millisecond
 	// Disk is when a request that waited for a slow disk should have been answered.
 	Disk = Hold - 500*time.Millisecond
