@@ -29,6 +29,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
 | Data and ownership | [major-upgrades](design/major-upgrades.md) | `db upgrade` is a restore of a dump that is made while nothing can write. It is tried out first, and any boot of the old server calls it off. Stands: yes. |
 | Data and ownership | [mending-the-redis-file](design/mending-the-redis-file.md) | Redis's own repair can leave a transaction open, so the node takes unfinished ones out first. |
+| Data and ownership | [node-migrations](design/node-migrations.md) | Only a new app with its own database begins to migrate, and only where its manifests show that the program is set up. |
 | Data and ownership | [old-disks](design/old-disks.md) | A mark in the machine's memory shows that a log is current; without one, the other voters must bound what it can have forgotten. |
 | Data and ownership | [one-short-disk](design/one-short-disk.md) | A quorum with room outvotes a short disk, which is left behind and moved, and a new disk fills as far as its neighbours. |
 | Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
@@ -40,6 +41,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
+| Data and ownership | [settings-without-a-build](design/settings-without-a-build.md) | `settings` makes an ordinary release, and the node adds a missing folder to the files that it has. |
 | Data and ownership | [shared-release-files](design/shared-release-files.md) | A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links. |
 | Data and ownership | [sites-are-named](design/sites-are-named.md) | Only a known builder's output, a named folder or a folder of nothing but pages is published, and git says what to leave out. |
 | Data and ownership | [sockets-on-the-volume](design/sockets-on-the-volume.md) | A rebuilt socket takes over its old file, and a boot removes the files that nothing is bound to. |
@@ -97,7 +99,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [bursts-at-the-door](design/bursts-at-the-door.md) | On a slow, full disk, a longer hold spares most refusals in a model, but real runs showed no gain. Stands: no. |
-| Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake makes no whole load and no early stream, and reads a small skeleton by whole windows. `slow-disk`'s median is 0.6 to 1.0 of the release's. |
+| Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake loads only parts of up to 5 MB whole, makes no early stream, and reads a small skeleton by whole windows. In a short form `slow-disk`'s median is 0.23 to 0.45 of the release's. |
 | Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages. |
 | Speed under load | [choosing-a-node](design/choosing-a-node.md) | A wake goes to a holder with a quarter less steal, a takeover boots on the calmer survivor, and steal is not blamed on the disk. In a model that cuts late wakes by a fifth; no choice between two holders reaches the target. Stands: yes. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
@@ -117,8 +119,9 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [small-wakes-cpu](design/small-wakes-cpu.md) | No part is over a quarter of the nodes' time, and half of it is not the wake's own. A slower monitor thread saved 4% and no wait, and was left out. Stands: yes. |
 | Speed under load | [starvation](design/starvation.md) | Any message shows that a node lives; a starved one refuses early. Stands: yes; some refusals are still late. |
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
-| Speed under load | [storm-roofline](design/storm-roofline.md) | What the disk, the cores and serial reads allow in each storm, and how near whole restores and windows came. Stands: yes. |
+| Speed under load | [storm-roofline](design/storm-roofline.md) | The slowest wakes wait for a busy host, or for a chain of 1,100 to 2,000 reads that nothing predicts. Such a chain takes about twice its floor. Stands: yes. |
 | Speed under load | [storm](design/storm.md) | A shelf for reads on a guess; wakes are offered to standbys. Stands: the ideas; paging-policy and scheduling replaced the rules. |
+| Speed under load | [threads-abreast](design/threads-abreast.md) | Threads that fault on one page share its read, and a page load may end before its records buy a stream. Go's page loads read about half as much. Stands: yes. |
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
@@ -128,6 +131,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [excusing-starvation](design/excusing-starvation.md) | Why a missed deadline is excused only by time that the run's own processes lost, and three more gaps in the tests. |
 | Tests and measurements | [fault-tests](design/fault-tests.md) | Real nodes are stopped at named steps. Stands: yes; scheduling replaced its rules for slow homes. |
 | Tests and measurements | [fleet-share](design/fleet-share.md) | `fleet-share` gives each node a fleet's share of sleepers, awake stacks and names, on one machine or many, and slow requests keep their evidence. Stands: yes. |
+| Tests and measurements | [manual](design/manual.md) | The README, the manual and the changelog went from 54,000 words to about half, by giving each fact one place. Stands: yes. |
 | Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |
@@ -139,6 +143,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [directory](design/directory.md) | Names live in 64 Raft shards. Stands: yes. |
 | The cluster and its front | [even-placement](design/even-placement.md) | Each zone is an evenly spaced ring, new replicas go to the lightest mate, and load is evened out by replicas, bytes and wakes until it rests. |
 | The cluster and its front | [evening-in-flight](design/evening-in-flight.md) | Images are weighed as they arrive, no replica is evened out while its stack gets a standby, and the taker of a move has the last word. Stands: yes, but only a model has measured it. |
+| The cluster and its front | [first-deploys](design/first-deploys.md) | An app is shown the processors that its limits can use, and errors that the platform's rules cause are explained from the app's own output. |
 | The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
@@ -154,7 +159,9 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [round-trips](design/round-trips.md) | Connections to the directory are kept, and a wake's ask rides in the TLS hello. Stands: yes. |
 | The cluster and its front | [shard-window](design/shard-window.md) | Sixteen open changes on each node could keep a slow cluster busy with nothing but their repeats. |
 | The cluster and its front | [status](design/status.md) | A failure is kept in the seal; a wake ends at its first answer. Stands: yes. |
+| The cluster and its front | [terminal](design/terminal.md) | The node makes each command's terminal in a file system of its own, and the client goes raw only once the node has agreed. |
 | The cluster and its front | [visitors-address](design/visitors-address.md) | Requests reach an app from a private address that it trusts as a proxy's, and that nothing takes for the machine's own. |
+| The cluster and its front | [what-a-roll-waits-for](design/what-a-roll-waits-for.md) | Large stacks leave in turns, a stack that stays waits for no copy, and a late visit puts a renewal off. Stands: yes. |
 
 ## Runs
 
@@ -205,6 +212,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [long-tests-again](runs/long-tests-again.md) | No loss and no wrong answer was reported, but seven tests failed on a swamped machine. All have passed since, two of them after a change. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
+| Tests and measurements | [peers-of-441b5d3e](runs/peers-of-441b5d3e.md) | A Node stack with 1 GB of heap wakes in 73 ms on a route that it knows, and in 202 on a new one. CRIU restores such a process in 382 ms lazily and 728 eagerly. The goal of five times the best peer is missed on like work: it is 1.9. Stands: yes. |
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [promises-at-004b184f](runs/promises-at-004b184f.md) | None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too. |
 | Tests and measurements | [promises-at-1bb02dc5](runs/promises-at-1bb02dc5.md) | None of 142,648 acknowledged writes was lost or doubled, and no answer was stale. An earlier find showed a new loss of a cache, since fixed. Starved nodes missed deadlines, and two outages had other causes. |
@@ -217,6 +225,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
 | Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [testers-of-004b184f](runs/testers-of-004b184f.md) | Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 28 more, about half of them the fixes' own. |
+| Tests and measurements | [testers-of-12867e1b](runs/testers-of-12867e1b.md) | A model who wrote none of the code tried the newest features beside sleeps, kills, releases, rewinds, forks, restores, roles and an upgrade. No row or file was lost, and nothing leaked. |
 | Tests and measurements | [testers-of-5ca15c95](runs/testers-of-5ca15c95.md) | Three testers, all models, showed 12 bugs, and none lost a synchronous commit from a running cluster. Testers of the fixes showed five regressions and eight older bugs. |
 | Tests and measurements | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
 | Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own. |
@@ -241,7 +250,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
-| [renewed-image-meets-old-library](bugs/open/renewed-image-meets-old-library.md) | C3 | After a package update, a stack that was renewed can boot at its next wake, with an empty cache. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
 | [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
@@ -255,27 +263,24 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [common-apps-fail-at-first](bugs/open/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | open |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
-| [drain-crowds-zone](bugs/open/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | open |
+| [deploy-stalls-rq-scheduler](bugs/open/deploy-stalls-rq-scheduler.md) | C | A new release or a crash can hold up RQ's delayed jobs for over ten minutes. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | C | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | partly fixed |
-| [idle-stack-cpu](bugs/open/idle-stack-cpu.md) | C | An awake stack that does nothing takes two thirds of the CPU that it did, and the aim is half. | partly fixed |
+| [idle-stack-cpu](bugs/open/idle-stack-cpu.md) | C | An awake stack that does nothing takes about 0.6 of the CPU that it did, and the aim is half. | partly fixed |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
-| [last-moment-job-waits](bugs/open/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waits for the next wake. | open |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
-| [move-to-own-home-fails](bugs/open/move-to-own-home-fails.md) | C | `move` to the node that is an app's home already fails while requests keep coming. | open |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
@@ -284,11 +289,12 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
-| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 4 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
+| [rewind-counts-no-python-jobs](bugs/open/rewind-counts-no-python-jobs.md) | C | Before a rewind, the count of dropped jobs leaves out those of RQ and Celery. | open |
+| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
 | [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
-| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail: for ten minutes, or for as long as its volatile cache does not fit there. | open |
+| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node. | partly fixed |
 | [sidekiq-behind-proxy](bugs/open/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
@@ -307,7 +313,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | C | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
-| [zone-stop-meets-move](bugs/open/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | open |
 
 ### Fixed
 
@@ -672,6 +677,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unreadable-state-file](bugs/fixed/unreadable-state-file.md) | C2 | A replica with an unreadable sector in its checkpoint was never mended. | fixed |
 | [full-node-own-files](bugs/fixed/full-node-own-files.md) | C3 | A node with a full disk could not start or be drained, and made `recover` refuse for the whole cluster | fixed |
 | [full-node-stops-drains](bugs/fixed/full-node-stops-drains.md) | C3 | One node with a full disk kept the drain of another from ending | fixed |
+| [renewed-image-meets-old-library](bugs/fixed/renewed-image-meets-old-library.md) | C3 | After a package update, a stack that was renewed could boot at its next wake, or be renewed onto the former files | fixed |
 | [command-blocks-hand-over](bugs/fixed/command-blocks-hand-over.md) | C4 | An open `tidewell run` keeps a drain waiting, and makes a node's orderly restart empty the app's cache. | fixed |
 | [drain-damaged-image](bugs/fixed/drain-damaged-image.md) | C4 | One damaged byte in a sleeping app's image makes the drain of its home hang. | fixed |
 | [file-reader-blocks-close](bugs/fixed/file-reader-blocks-close.md) | C4 | An app that moved memory over a mapped file and exited, just after a wake, never started again. | fixed |
@@ -767,6 +773,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cache-bars-second-rewind](bugs/fixed/cache-bars-second-rewind.md) | C | A second rewind was refused for the size of Redis. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
+| [common-apps-fail-at-first](bugs/fixed/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | fixed |
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
 | [crashes-pile-up-workers](bugs/fixed/crashes-pile-up-workers.md) | C | Each crash of a server left another set of workers running. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
@@ -793,6 +800,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [destroyed-apps-build-stays](bugs/fixed/destroyed-apps-build-stays.md) | C | A destroyed app's last build stayed on its node for a week. | fixed |
 | [domain-listed-not-served](bugs/fixed/domain-listed-not-served.md) | C | `domains list` kept a domain that was not served, or was another app's | fixed |
 | [download-fills-disk](bugs/fixed/download-fills-disk.md) | C | `restore-cluster` could fill a disk while it downloaded. | fixed |
+| [drain-crowds-zone](bugs/fixed/drain-crowds-zone.md) | C | A drain beside a node that is away for seconds leaves apps with two replicas in one zone, and does not say so. | fixed |
 | [drain-cuts-build](bugs/fixed/drain-cuts-build.md) | C | A drain or a stop fails a deploy that is still building after 10 s, though deploys are to get 30 s. | fixed |
 | [drain-refuses-uploads](bugs/fixed/drain-refuses-uploads.md) | C | A drain refuses a few requests whose body is over 32 KiB. | fixed |
 | [dump-deadlocks-with-app](bugs/fixed/dump-deadlocks-with-app.md) | C | A backup failed with "deadlock detected" beside a loop that truncates several tables. | fixed |
@@ -838,6 +846,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
 | [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
+| [last-moment-job-waits](bugs/fixed/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waited for the next wake. | fixed |
 | [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
@@ -850,6 +859,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mark-says-unmounted](bugs/fixed/mark-says-unmounted.md) | C | `mark` and `fork` could fail with "volume was unmounted", which did not say what became of them. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [move-to-own-home-fails](bugs/fixed/move-to-own-home-fails.md) | C | `move` to the node that is an app's home already fails while requests keep coming. | fixed |
 | [moved-to-prepared-node](bugs/fixed/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
@@ -894,6 +904,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-loses-root-mode](bugs/fixed/restore-loses-root-mode.md) | C | A restore lost the mode of /data itself. | fixed |
 | [restore-needs-old-database](bugs/fixed/restore-needs-old-database.md) | C | A restore could not replace a database that did not start | fixed |
+| [restored-app-waits-for-a-visit](bugs/fixed/restored-app-waits-for-a-visit.md) | C | After `restore-cluster`, an app's workers, jobs and timed work did not run until its first visit. | fixed |
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [restores-crowd-each-other](bugs/fixed/restores-crowd-each-other.md) | C | Apps that fitted a disk could not be restored onto one of that size. | fixed |
 | [rolling-reboot-strands-stacks](bugs/fixed/rolling-reboot-strands-stacks.md) | C | Stopping the next node soon after a reboot stranded stacks. | fixed |
@@ -954,3 +965,4 @@ A closed one needed no fix, or has none and is a stated limit.
 | [worker-lacks-its-packages](bugs/fixed/worker-lacks-its-packages.md) | C | A worker in another language than its server got no packages. | fixed |
 | [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |
 | [workers-stranded](bugs/fixed/workers-stranded.md) | C | After a crash, workers stayed down if a tunnel came first, or the crash ended a rewind. | fixed |
+| [zone-stop-meets-move](bugs/fixed/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | fixed |

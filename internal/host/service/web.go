@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -54,33 +53,42 @@ func (p Programs) Web(release app.Release, port int) Service {
 	return s
 }
 
+// Addresses returns the variables that lead to a stack's own database and cache, which are the same in every stack.
+func Addresses(release app.Release) map[string]string {
+	database := databaseURL
+	if release.ImageEnv[app.PlainDatabaseURL] != "" {
+		database, _, _ = strings.Cut(database, "?")
+	}
+	return map[string]string{"DATABASE_URL": database, "REDIS_URL": redisURL}
+}
+
 // Command describes any command that runs with a release's files and environment.
 func (p Programs) Command(release app.Release, argv []string) Service {
-	env, dir := baseEnv(), path.Join("/", release.WorkDir)
+	env := baseEnv()
 	if !release.OwnRoot {
-		dir = sandbox.AppDir
-		env["PATH"] = p.PostgresBin + ":" + SystemPath
+		env["PATH"] = p.PostgresBin + ":" + SystemPath + ":" + sandbox.FallbackDir
 		env["LANG"] = "C.UTF-8"
 	}
-	maps.Copy(env, release.ImageEnv)
-	env["DATABASE_URL"], env["REDIS_URL"] = databaseURL, redisURL
-	if release.ImageEnv[app.PlainDatabaseURL] != "" {
-		env["DATABASE_URL"], _, _ = strings.Cut(databaseURL, "?")
+	limits := sandbox.Limits{
+		MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
+		CPUs:        release.Limits.CPUs,
+		Processes:   cmp.Or(release.Limits.Processes, app.DefaultProcesses),
 	}
+	// These are for what counts its affinity: nproc, OpenMP, OpenBLAS and later Pythons.
+	processors := strconv.Itoa(limits.Processors())
+	env["OMP_NUM_THREADS"], env["PYTHON_CPU_COUNT"] = processors, processors
+	maps.Copy(env, release.ImageEnv)
+	maps.Copy(env, Addresses(release))
 	maps.Copy(env, release.Env)
 	env["PATH"] = strings.Join(append(slices.Clone(release.Path), env["PATH"]), ":")
 	trustProxy(env)
 	delete(env, "PORT") // only the server gets one
 	return Service{
-		User: "app",
-		Limits: sandbox.Limits{
-			MemoryBytes: cmp.Or(release.Limits.MemoryBytes, app.DefaultMemoryBytes),
-			CPUs:        release.Limits.CPUs,
-			Processes:   cmp.Or(release.Limits.Processes, app.DefaultProcesses),
-		},
-		Argv: withoutIdleShell(argv),
-		Env:  envList(env),
-		Dir:  dir,
+		User:   "app",
+		Limits: limits,
+		Argv:   withoutIdleShell(argv),
+		Env:    envList(env),
+		Dir:    release.Dir(),
 	}
 }
 

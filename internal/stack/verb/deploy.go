@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/host/advice"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
@@ -23,6 +24,8 @@ var errUndecided = errors.New("the release may or may not have been recorded: `t
 type DeployOptions struct {
 	// NoStart records the release without trying it: its first request boots it.
 	NoStart bool
+	// WakeAfter has such a release booted soon all the same, which the deploy does not wait for.
+	WakeAfter bool
 	// Migrate runs the release's migration command first, if it has one.
 	Migrate bool
 	// MarkAfter has a point follow the release, which an app that stays awake and writes nothing would not get.
@@ -44,6 +47,9 @@ func Deploy(ctx context.Context, m *stack.Manager, id app.ID, edit func(current 
 	release, err := deploy(ctx, v, edit, opts)
 	if err == nil {
 		tell(opts.Out, Crowding(v.State()))
+	}
+	if err == nil && opts.WakeAfter {
+		v.OweWake()
 	}
 	if err == nil && opts.MarkAfter {
 		if await, err := v.Mark(ctx, app.AfterDeploy, ""); err == nil { // nothing fails the deploy now
@@ -123,12 +129,14 @@ func try(ctx context.Context, v stack.Visit, current, next app.Release, opts Dep
 		if !opts.Migrate || len(next.Migrate) == 0 {
 			return nil
 		}
-		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: out, Stderr: out})
+		adviser := advice.ForRelease(next)
+		both := adviser.Tee(out)
+		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: both, Stderr: both})
 		if err != nil {
 			return fmt.Errorf("run the release command: %w", err)
 		}
 		if status != 0 {
-			return fmt.Errorf("the release command exited with status %d; the app was not changed", status)
+			return fmt.Errorf("the release command exited with status %d; the app was not changed%s", status, adviser.AfterError())
 		}
 		return stack.Unavailable(v.Flush(ctx)) // the release must not outlast the files that it needs
 	})

@@ -18,6 +18,17 @@ func (h *Host) CatchingUp(id ID) (some bool) {
 	return some
 }
 
+// Ahead returns a node whose copy this replica is known to need before it could lead, or 0. It asks nobody.
+func (h *Host) Ahead(id ID) (node peer.ID) {
+	h.useLoaded(id, func(c *core.Core) { node = c.Ahead() })
+	return node
+}
+
+func (h *Host) awaitsDiff(id ID) (does bool) {
+	h.useLoaded(id, func(c *core.Core) { does = c.AwaitsDiff() })
+	return does
+}
+
 func (h *Host) useLoaded(id ID, call func(*core.Core)) {
 	if s := h.find(id); s != nil {
 		(&Handle{slot: s}).use(call)

@@ -67,12 +67,20 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if err := markReferences(ctx, api, v.App.Name, project.configEnv, &change); err != nil {
+		return err
+	}
 	if len(project.debugFlags) > 0 {
 		current, _, err := currentRelease(ctx, api, v.App.Name)
 		if err := cmp.Or(err, checkDebugFlags(project.debugFlags, current)); err != nil {
 			return err
 		}
 	}
+	postDeploy, err := v.setUpByAppJSON(ctx, api, project, &change)
+	if err != nil {
+		return err
+	}
+	change.NoStart = v.NoStart
 	if v.Image != "" {
 		change.Note = "deploy " + v.Image
 		err = v.sendImage(ctx, api, v.Image, project, &change)
@@ -83,7 +91,8 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	change.NoStart, change.Home, change.Began = v.NoStart, v.Node, began
+	addPostDeploy(postDeploy, project, change.Code)
+	change.Home, change.Began = v.Node, began
 	return adviseOnTmp(release(ctx, api, v.App.Name, change))
 }
 
@@ -157,6 +166,7 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 	if err != nil {
 		return err
 	}
+	nameChangedSettings(current, *change)
 	folders := writable{find: image.Folder, ownRoot: true}
 	folders.persist, folders.scratch = image.Volumes(os.Stderr)
 	if err := folders.choose(p, current, change); err != nil {

@@ -32,7 +32,10 @@ func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	env := map[string]string{}
 	if len(releases) > 0 {
-		maps.Copy(env, releases[len(releases)-1].Env)
+		current := releases[len(releases)-1]
+		if maps.Copy(env, current.Env); len(current.EnvReferences) > 0 {
+			fmt.Fprintf(os.Stderr, "These follow DATABASE_URL or REDIS_URL, and are shown as the app gets them: %s.\n", strings.Join(slices.Sorted(maps.Keys(current.EnvReferences)), ", "))
+		}
 	}
 	if v.Format.JSON {
 		return printJSON(env)
@@ -47,7 +50,7 @@ func (v *envListVerb) Run(ctx context.Context, api *client.Client) error {
 
 type envSetVerb struct {
 	App         appArg   `embed:""`
-	Assignments []string `arg:"" sep:"none" name:"KEY=VALUE" help:"The variables to set."`
+	Assignments []string `arg:"" sep:"none" name:"KEY=VALUE" help:"The variables to set. In a value, $${DATABASE_URL} and $${REDIS_URL} stand for the app's."`
 }
 
 func (v *envSetVerb) Run(ctx context.Context, api *client.Client) error {
@@ -55,8 +58,11 @@ func (v *envSetVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	note := "set " + strings.Join(slices.Sorted(maps.Keys(env)), ", ")
-	return release(ctx, api, v.App.Name, client.Change{Note: note, SetEnv: env})
+	change := client.Change{Note: "set " + strings.Join(slices.Sorted(maps.Keys(env)), ", "), SetEnv: env}
+	if err := markReferences(ctx, api, v.App.Name, nil, &change); err != nil {
+		return err
+	}
+	return release(ctx, api, v.App.Name, change)
 }
 
 type envUnsetVerb struct {

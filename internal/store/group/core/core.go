@@ -112,7 +112,9 @@ type Core struct {
 	leaderPinned bool
 	campaign     campaign
 	doubt        Doubt
-	reign        *reign // nil unless this replica leads
+	gap          gap
+	standstill   standstill // of the leader, be that this replica or the one that has named the gap
+	reign        *reign     // nil unless this replica leads
 
 	writes     writes
 	applies    applies
