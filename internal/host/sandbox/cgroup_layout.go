@@ -195,9 +195,18 @@ func (l cgroupLayout) moveMembersAside() error {
 	return nil
 }
 
-// removeStaleTrees clears up after nodes that were killed.
+// removeStaleTrees clears up after nodes that were killed. The nodes of a machine take turns: each removal takes
+// the kernel's one lock of all cgroups, so a crowd at the same work would hold up every start and every new sandbox.
 func (l cgroupLayout) removeStaleTrees() {
-	entries, _ := os.ReadDir(l.dirs["memory"])
+	dir, err := os.Open(l.dirs["memory"])
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	if unix.Flock(int(dir.Fd()), unix.LOCK_EX) != nil {
+		return
+	}
+	entries, _ := dir.ReadDir(0)
 	for _, entry := range entries {
 		var pid, tag int
 		if _, err := fmt.Sscanf(entry.Name(), treePrefix+"%d-%d", &pid, &tag); err == nil && pid > 0 && unix.Kill(pid, 0) == unix.ESRCH {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // Sandboxes are tested with real programs in package host, under the cgroup version
@@ -59,14 +60,34 @@ func TestLimitFiles(t *testing.T) {
 	}
 }
 
+const beyondAnyPID = 1<<22 + 1
+
 func TestTheTreesOfDeadNodesAreRemoved(t *testing.T) {
-	const beyondAnyPID = 1<<22 + 1
 	dir := t.TempDir()
 	dead, live := filepath.Join(dir, fmt.Sprint(treePrefix, beyondAnyPID, "-1")), filepath.Join(dir, treePrefix+"1-1")
 	require.NoError(t, errors.Join(os.MkdirAll(dead+"/1", 0o755), os.MkdirAll(live+"/1", 0o755)))
 	_, _ = cgroupLayout{dirs: map[string]string{"cpu": dir, "memory": dir}}.newTree() // it fails later, for lack of control files
 	require.Eventually(t, func() bool { _, err := os.Stat(dead); return err != nil }, time.Minute, time.Millisecond)
 	require.DirExists(t, live+"/1")
+}
+
+func TestNodesTakeTurnsToRemoveDeadTrees(t *testing.T) {
+	dir := t.TempDir()
+	dead := filepath.Join(dir, fmt.Sprint(treePrefix, beyondAnyPID, "-1"))
+	require.NoError(t, os.Mkdir(dead, 0o755))
+	other, err := os.Open(dir)
+	require.NoError(t, err)
+	require.NoError(t, unix.Flock(int(other.Fd()), unix.LOCK_EX))
+	done := make(chan struct{})
+	go func() {
+		cgroupLayout{dirs: map[string]string{"memory": dir}}.removeStaleTrees()
+		close(done)
+	}()
+	time.Sleep(100 * time.Millisecond)
+	require.DirExists(t, dead, "it is another node's turn")
+	require.NoError(t, other.Close())
+	<-done
+	require.NoDirExists(t, dead)
 }
 
 func TestANodeDoesNotTakeTheTreeOfAnEarlierOneWithItsPID(t *testing.T) {
