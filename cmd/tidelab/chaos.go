@@ -12,12 +12,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/local"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 )
 
 func init() {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/fleet"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 )
 

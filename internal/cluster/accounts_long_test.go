@@ -13,9 +13,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/token"
+	"tidewell/internal/peer"
 )
 
 // It makes the reads of a customer's `ls`, but for the one call to each node that has a replica of that customer's.

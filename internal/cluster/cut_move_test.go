@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 )
 
 func TestAMoveIsLeftToItsMoverUntilThatRestarts(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )

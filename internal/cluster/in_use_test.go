@@ -9,8 +9,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 )
 
 // keepInUse lets only the first node's replicas begin a move, and puts off every hand-over.

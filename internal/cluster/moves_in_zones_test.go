@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 )
 
 func TestADrainWaitsForTheOtherNodeOfItsZone(t *testing.T) {

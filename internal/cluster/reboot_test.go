@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

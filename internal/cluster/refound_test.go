@@ -12,9 +12,9 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

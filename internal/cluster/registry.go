@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )

@@ -15,8 +15,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

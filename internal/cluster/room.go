@@ -14,7 +14,7 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	diskroom "tidewell/internal/store/room"
 	"tidewell/internal/store/statefile"

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

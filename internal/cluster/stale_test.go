@@ -9,8 +9,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 )
 
 func TestARecoveredShardGivesNoTenureTwice(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // The first drain stands still with four voters, so the second node takes itself for the surplus.

@@ -8,9 +8,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/requests"
 	"tidewell/internal/host/applog"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/usage"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/wait"

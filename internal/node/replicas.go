@@ -5,10 +5,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/kept"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/wait"
 )

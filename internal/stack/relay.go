@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/life"

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/room"
 	"tidewell/internal/store/volume"

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )

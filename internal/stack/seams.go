@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/volume"

@@ -9,7 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/usage"

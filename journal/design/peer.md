@@ -19,7 +19,7 @@ Topic: The cluster and its front. Nodes dial each other on demand, and a stream 
   but the death of the relay would then look like that of the home, and start a takeover. Raft needs no relay, and the search for a home has its own, whose answer names the node to go through.
   Trying relays unasked was left out too: each dead node would draw dials from all its neighbours' neighbours. In 70 s with four cuts, 7 tunnel calls took 2 to 7.6 s before, and one took 3 s after.
 
-On loopback of a shared 32-core virtual machine (`go test -bench . ./internal/cluster/peer`): a message there and back 66 µs, a call 98 µs, a first call with its
+On loopback of a shared 32-core virtual machine (`go test -bench . ./internal/peer`): a message there and back 66 µs, a call 98 µs, a first call with its
 handshake 1.25 ms. The queue-and-writer shape and a multiplexer were not built, so there are no figures for them.
 
 ## First contact

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/examples"
-	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/lab/chaos/witness"
 	"tidewell/internal/lab/fleet"
+	"tidewell/internal/peer/peertest"
 	"tidewell/test/harness"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer/peertest"
 	"tidewell/test/harness"
 )
 

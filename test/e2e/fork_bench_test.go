@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/machine"
-	"tidewell/internal/user/client"
 )
 
 // BenchmarkFork times it under eight writers, apart from the fork's boot and first answer. A fork's disk is that of its sleep after this,

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/requests"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/test/harness"
 )
 

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

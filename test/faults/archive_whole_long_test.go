@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/known"
-	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

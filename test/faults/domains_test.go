@@ -16,8 +16,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/test/harness"
 )
 

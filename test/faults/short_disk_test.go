@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/store/statefile"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/known"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 	"tidewell/test/harness"
 )

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

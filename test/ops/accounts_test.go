@@ -16,8 +16,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/api"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

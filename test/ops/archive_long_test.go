@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

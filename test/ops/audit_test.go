@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell/internal/front/audit"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

@@ -13,8 +13,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

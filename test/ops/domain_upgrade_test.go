@@ -12,8 +12,8 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/format"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

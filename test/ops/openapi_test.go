@@ -16,8 +16,8 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/bundle"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 	"tidewell/test/harness"
 )

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/known"
-	"tidewell/internal/user/client"
 	"tidewell/test/harness"
 )
 

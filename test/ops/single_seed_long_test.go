@@ -11,7 +11,7 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/test/harness"
 )
 

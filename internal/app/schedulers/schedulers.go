@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
 )
 
 // These bound the node's work on a tenant's files.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

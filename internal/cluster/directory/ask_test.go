@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/store/group"
 )
 

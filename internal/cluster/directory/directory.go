@@ -15,8 +15,8 @@ import (
 	"sync"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

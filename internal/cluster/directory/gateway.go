@@ -4,8 +4,8 @@ import (
 	"context"
 	"math/bits"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 )
 
 const (

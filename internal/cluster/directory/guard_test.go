@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/statefile"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // Tend visits the entries with the prefix that this node is to look after: those of the shards in which it is the first

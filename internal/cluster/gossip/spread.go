@@ -8,7 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

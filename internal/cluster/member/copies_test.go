@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/store/statefile"
 )
 

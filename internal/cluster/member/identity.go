@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/gossip"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/gossip"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 )
 
 func TestAnEarlierReleaseStaysOutOnceAllAreUpgraded(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/cluster/gossip"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 )
 
 // Node is one member of the cluster.

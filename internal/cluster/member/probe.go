@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/gossip"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

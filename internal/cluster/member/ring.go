@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // A node calls itself slow if it is much further from its neighbours than they are from theirs. So a cluster

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/gossip"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

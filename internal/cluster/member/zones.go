@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // Each zone's nodes also stand on a ring of their own, evenly spaced, in the order of their IDs. A node's

@@ -12,7 +12,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // A burst is `fleet-share` on 48 machines, second by second: reports are old, and copies take time.

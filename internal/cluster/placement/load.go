@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // The figures are from journal/design/even-placement.md.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const diskBytes = 1 << 40

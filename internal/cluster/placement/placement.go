@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // Copies is the number of replicas that a group has, given enough nodes.

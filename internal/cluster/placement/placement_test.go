@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 func TestPicksSpanAsManyDomainsAsExist(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // promiseLife frees the room that was kept for a giver that has died.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 func TestATakerCountsWhatItHasPromised(t *testing.T) {

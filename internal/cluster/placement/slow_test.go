@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 func TestASlowNodeGetsANewStackOnlyAsItsLastCopy(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // askEach runs ask for all the nodes, many at once and each with its own time limit. It returns the first error, once all have ended.

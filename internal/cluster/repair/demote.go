@@ -10,10 +10,10 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

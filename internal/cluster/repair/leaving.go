@@ -9,8 +9,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/peer"
 )
 
 // change is one step of a group's membership. Either node may be zero.

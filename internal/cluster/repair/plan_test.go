@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

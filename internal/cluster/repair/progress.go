@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
 )

@@ -11,9 +11,9 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/gossip"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

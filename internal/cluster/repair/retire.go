@@ -10,9 +10,9 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/damage"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/wait"

@@ -10,9 +10,9 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/marks"
 )
 

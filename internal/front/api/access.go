@@ -15,9 +15,9 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/failpoint"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -13,7 +13,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/format"
 	"tidewell/internal/front/account"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 func (a *API) accounts() account.Store { return account.Store{Directory: a.Cluster.Directory} }

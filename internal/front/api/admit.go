@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -13,14 +13,15 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/format"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/audit"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/host/service"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/epoch"
@@ -29,7 +30,6 @@ import (
 	"tidewell/internal/stack/standby"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/room"
-	"tidewell/internal/user/client"
 )
 
 func failure(status int, format string, args ...any) *client.Error {

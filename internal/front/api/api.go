@@ -18,20 +18,20 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/build"
 	"tidewell/internal/cluster"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/audit"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/domain"
 	"tidewell/internal/front/requests"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/archive"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/store/bucket"
-	"tidewell/internal/user/client"
 )
 
 // Options connects the API to its node.

@@ -8,10 +8,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/account"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/archive"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/bucket"
-	"tidewell/internal/user/client"
 )
 
 // ownerOfRestored returns the account of an archived stack, which it brings back first if the cluster lacks it.

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"slices"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/archive"
-	"tidewell/internal/user/client"
 )
 
 // freeNameFor leaves a lost app its name if nothing can take its place, so that it can still be destroyed.

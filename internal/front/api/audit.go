@@ -19,8 +19,8 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/audit"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 )
 
 const (

@@ -14,12 +14,12 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/account"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 const (

@@ -18,11 +18,11 @@ import (
 	"tidewell/internal/build"
 	"tidewell/internal/build/plan"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/bundle"
-	"tidewell/internal/user/client"
 )
 
 const (

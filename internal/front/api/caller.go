@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"slices"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 )
 
 // showCaller tells a control panel what to offer. Each call is still checked when it is made.

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // boundRelease puts a deploy's release under its account's ceilings, or else under the app's own.

@@ -15,10 +15,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 )
 
 const (

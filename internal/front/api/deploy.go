@@ -15,13 +15,13 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/group"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 )
 
 const prepareRebootCall = "api.prepare-reboot"

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // addMissingFolders gives a release that has no new code the folders that an upload or a build would have made.

@@ -13,13 +13,13 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 )
 
 // maxForkDepth bounds the block files that one volume keeps on the disk.

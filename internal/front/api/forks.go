@@ -14,8 +14,8 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/front/client"
 	"tidewell/internal/store/group"
-	"tidewell/internal/user/client"
 )
 
 func (a *API) describeFork(f repair.Fork) client.Fork {

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
 

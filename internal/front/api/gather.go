@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strings"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 const (

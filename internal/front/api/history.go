@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 )
 
 func describePoint(p ledger.Point) client.Point {

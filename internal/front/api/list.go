@@ -14,9 +14,9 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
-	"tidewell/internal/user/client"
 )
 
 const (

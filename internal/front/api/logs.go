@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host/applog"
-	"tidewell/internal/user/client"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

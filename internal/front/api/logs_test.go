@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/host/applog"
-	"tidewell/internal/user/client"
 )
 
 func TestALogWhoseReadFailsHalfwayDoesNotLookWhole(t *testing.T) {

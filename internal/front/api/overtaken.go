@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // readBegan returns when a deploy began by this node's clock, or zero if its caller does not say.

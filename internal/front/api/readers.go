@@ -2,9 +2,9 @@ package api
 
 import (
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
-	"tidewell/internal/user/client"
 )
 
 // The role read gets no text that an app, its settings or its visitors can shape. These name what it does get, so a new field is left out until it is added here.

@@ -15,10 +15,10 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/requests"
 	"tidewell/internal/host/applog"
-	"tidewell/internal/user/client"
 )
 
 // requestLog is logs for the request log. Each replica filters its own part.

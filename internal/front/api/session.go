@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

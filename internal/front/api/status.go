@@ -6,8 +6,8 @@ import (
 	"net/http"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 )
 
 func (a *API) status(w http.ResponseWriter, call stackCall) error {

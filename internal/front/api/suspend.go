@@ -16,10 +16,10 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/front/account"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 )
 
 const (

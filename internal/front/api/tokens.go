@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 )
 
 // tokensPerAccount bounds what an admin can store, and the calls that an account has open.

@@ -17,9 +17,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/client"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 // Each node ranks the replicas that it holds, from their files. An index would be quicker, and cost memory for each sleeping app.

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host/backup"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 )
 
 // replicaTimeout is how long an upgrade waits to hear of a node's programs.

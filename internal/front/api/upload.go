@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/store/statefile"
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidewell/internal/format"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 const defaultUsageAge = 30 * 24 * time.Hour

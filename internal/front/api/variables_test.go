@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host"
-	"tidewell/internal/user/client"
 )
 
 // dashDrops takes a bundle's name for that of the shell which starts the app.

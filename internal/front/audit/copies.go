@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 )
 
 // KeptFor is the least time for which a line is kept.

@@ -7,9 +7,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -25,10 +25,10 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/front/route"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )

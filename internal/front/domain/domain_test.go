@@ -12,8 +12,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/front/route"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/store/group"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // A domain's door is the first replica of its app, as last noted. It is read beside the domain, so that an entry

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/line"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
 

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host/applog"
+	"tidewell/internal/peer"
 )
 
 const (

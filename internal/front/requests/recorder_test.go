@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/host/applog"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 )
 
 const shop app.ID = "shop.1"

@@ -9,7 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // ErrMoved ends the context of a hinted Target once the directory's quorum has said otherwise.

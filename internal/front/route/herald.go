@@ -6,8 +6,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/codec"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
 

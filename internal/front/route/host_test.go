@@ -13,8 +13,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/front/route"
+	"tidewell/internal/peer"
 )
 
 // registry is a directory with one domain. Its answers are as old as they are slow.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )

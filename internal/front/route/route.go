@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
 

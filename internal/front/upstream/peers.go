@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // PeerIdleTime is how long a stream to another node is kept. That node's server must wait longer.

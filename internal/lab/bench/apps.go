@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 
 	"tidewell/examples"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/reference"
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
 )
 
 func isReal(runtime string) bool { return realapp.New(runtime, "") != nil }

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/reference"
-	"tidewell/internal/user/client"
 )
 
 const awakeRounds = 5

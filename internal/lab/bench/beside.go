@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 )
 
 // besideGap parts two wakes beside one chore, so that the first has left the disk.

@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 )
 
 func TestARefusedWakeKeepsItsTracesAndTheLogAroundIt(t *testing.T) {

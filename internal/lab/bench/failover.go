@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 )
 

@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 )
 
 const (

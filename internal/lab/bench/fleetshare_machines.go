@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"tidewell/internal/cluster/member"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/user/dev"
 )
 

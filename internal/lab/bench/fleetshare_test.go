@@ -8,8 +8,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 )
 
 func parseFleetShare(flags ...string) (config Config, err error) {

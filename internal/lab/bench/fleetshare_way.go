@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 )
 
 // clockSlack is how far the machines' clocks may differ.

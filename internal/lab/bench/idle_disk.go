@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"tidewell/examples"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/realapp"
-	"tidewell/internal/user/client"
 )
 
 //go:embed idle_app.js

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"tidewell/internal/build/plan"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/realapp"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/detect"
 )
 

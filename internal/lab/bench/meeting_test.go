@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 )
 

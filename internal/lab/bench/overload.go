@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/realapp"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

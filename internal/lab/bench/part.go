@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/reference"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // Share makes a run one of many that together blow one storm over a large

@@ -20,7 +20,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 //go:embed verbs_app.js

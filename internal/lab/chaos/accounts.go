@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

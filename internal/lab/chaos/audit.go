@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

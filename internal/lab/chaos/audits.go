@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 // comeAndGo deploys, visits and destroys an account's only app, over and over. Each deploy sets a variable of its own, by which the audit must name it.

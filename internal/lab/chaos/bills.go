@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/proxy"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 // readBills is the only visitor of one more app, and so knows what its usage must say.

@@ -10,9 +10,9 @@ import (
 	"os/exec"
 	"strings"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 )
 
 // orderBackups records what each dump holds.

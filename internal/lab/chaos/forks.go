@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

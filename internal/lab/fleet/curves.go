@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer/peertest"
 )
 
 func TestRealNodesGrowRestartAndRepair(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/check"
 	"tidewell/internal/lab/chaos/history"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

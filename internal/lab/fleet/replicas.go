@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"tidewell/internal/engine/platform"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/bench"
 	"tidewell/internal/lab/machine"
 	"tidewell/internal/lab/report"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -4,8 +4,8 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/front/api"
 	"tidewell/internal/front/audit"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 )
 
 // call describes a route. Its path, name and rights come from package api.

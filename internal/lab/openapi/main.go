@@ -17,8 +17,8 @@ import (
 	"github.com/invopop/jsonschema"
 
 	"tidewell/internal/front/api"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
 )
 
 type object = map[string]any

@@ -8,7 +8,7 @@ import (
 	"github.com/invopop/jsonschema"
 
 	"tidewell/internal/front/audit"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // renamed has the types whose own names would say too little.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/known"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
 

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

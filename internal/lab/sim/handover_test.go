@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/store/group"

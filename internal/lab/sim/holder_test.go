@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 )
 
 // The home seals the stack, copies the images and is gone before one of the others has heard of that seal.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 )
 
 // wakeInTime is wake, within what a takeover's 10 s leave beside a slow boot.

@@ -12,10 +12,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"

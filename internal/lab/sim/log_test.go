@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/grouptest"
 	"tidewell/internal/wait"

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
 	"tidewell/internal/host/sandbox"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/chaos/check"
 	record "tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
 )

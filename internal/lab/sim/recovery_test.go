@@ -10,9 +10,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"

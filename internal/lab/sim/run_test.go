@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
 

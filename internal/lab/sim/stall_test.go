@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/life"
 )

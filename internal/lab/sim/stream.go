@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/lab/sim"
+	"tidewell/internal/peer"
 )
 
 // policy is how a group copes with a reboot while a voter is away.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/store/bucket"
 )

@@ -14,11 +14,11 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

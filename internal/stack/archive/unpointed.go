@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/preboot"
 	"tidewell/internal/stack/verb"

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
 )

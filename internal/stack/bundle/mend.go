@@ -17,8 +17,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/damage"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/mask"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/damage/damagetest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/stack/bundle"
 )
 

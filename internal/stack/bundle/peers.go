@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/mask"

@@ -37,9 +37,9 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/mask"
 	"tidewell/internal/store/statefile"
 )

@@ -14,11 +14,11 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/upstream"
 	"tidewell/internal/host"
 	"tidewell/internal/host/service"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/group"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/deadline"
+	"tidewell/internal/peer"
 )
 
 // How long a silent node is waited for. These weigh the wait against what a needless takeover would cost.

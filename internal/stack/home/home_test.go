@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // walk returns the moves of a search in which every step is refused, with Declined unless it is listed.

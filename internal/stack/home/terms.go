@@ -3,7 +3,7 @@ package home
 import (
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // AnyNode, as Terms.Above, is below every node's ID.

@@ -18,9 +18,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/usage"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/format"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/volume"
 )

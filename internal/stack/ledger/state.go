@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/usage"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/peer"
 )
 
 // history applies records the way a replica does: encoded, at rising indexes.

@@ -17,7 +17,7 @@ import (
 	"github.com/robfig/cron/v3"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/kept"
+	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 

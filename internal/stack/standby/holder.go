@@ -6,8 +6,8 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"

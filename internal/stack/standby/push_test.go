@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 func TestACrampedNodeStandsInOnlyForAHomeThatLeaves(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 )
 

@@ -18,11 +18,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
 	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/wait"
 )

@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
 	"tidewell/internal/damage/damagetest"
 	"tidewell/internal/engine/image"
 	"tidewell/internal/host"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/store/group/core"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
 

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"

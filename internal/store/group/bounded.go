@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 )

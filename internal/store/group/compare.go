@@ -1,6 +1,6 @@
 package group
 
-import "tidewell/internal/cluster/peer"
+import "tidewell/internal/peer"
 
 // CompareWith has a replica ask these nodes about its group, besides the members that it knows.
 // It then catches up, or goes if they show that it was replaced.

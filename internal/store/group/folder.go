@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/marks"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/marks"
 	"tidewell/internal/store/group/wire"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // Two that still run together are a quorum, which nothing can stop: see journal/bugs/fixed/removed-pair-takes-writes.md.

@@ -18,7 +18,7 @@ import (
 	"net"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/marks"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/wait"
 )

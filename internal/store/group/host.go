@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/disk"
 	"tidewell/internal/store/group/marks"

@@ -1,7 +1,7 @@
 package group
 
 import (
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 )
 

@@ -3,7 +3,7 @@ package group
 import (
 	"slices"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wire"
 )

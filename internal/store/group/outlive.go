@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wal"
 )
 

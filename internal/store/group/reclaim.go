@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewell/internal/cluster/peer"
 	"tidewell/internal/damage"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 )

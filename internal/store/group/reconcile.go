@@ -3,7 +3,7 @@ package group
 import (
 	"maps"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wire"
 )
 

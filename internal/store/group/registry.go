@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // Registry keeps, outside a group, the nodes that may vote in it. A replica that has missed

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"
 	"tidewell/internal/store/room"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wire"
 	"tidewell/internal/wait"
 )

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/core"
 	"tidewell/internal/store/group/wal"
 	"tidewell/internal/store/group/wire"

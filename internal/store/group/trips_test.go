@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 func TestSlowAnswersBringFewMoreMessages(t *testing.T) {

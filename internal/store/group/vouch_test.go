@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 func (c *cluster) requireAwaits(awaited peer.ID, waiting ...peer.ID) {

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/statefile"
 )
 

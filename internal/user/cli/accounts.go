@@ -10,8 +10,8 @@ import (
 
 	"github.com/docker/go-units"
 
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 )
 
 type accountsVerb struct {

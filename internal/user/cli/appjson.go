@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/bundle"
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
 )
 
 const appJSON = "app.json"

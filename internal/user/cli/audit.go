@@ -11,9 +11,9 @@ import (
 	"strings"
 
 	"tidewell/internal/front/audit"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 type auditVerb struct {

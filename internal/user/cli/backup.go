@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/store/statefile"
-	"tidewell/internal/user/client"
 )
 
 // The files in a backup's folder.

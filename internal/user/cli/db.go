@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type dbVerb struct {

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/term"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 	"tidewell/internal/user/oci"
-	"tidewell/internal/user/procfile"
 )
 
 type deployVerb struct {

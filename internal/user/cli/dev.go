@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidewell/examples"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/dev"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type domainsVerb struct {

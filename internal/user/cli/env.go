@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/term"
 
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 )
 
 type envVerb struct {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 )
 
 type forkVerb struct {

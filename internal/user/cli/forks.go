@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type forksVerb struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/docker/go-units"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // pointTime is exact, so that a listed time names its own point.

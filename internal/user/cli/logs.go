@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 const (

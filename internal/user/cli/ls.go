@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type lsVerb struct {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type nodesVerb struct {

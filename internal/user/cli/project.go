@@ -14,8 +14,8 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 )
 
 // alwaysExcluded are left out of an upload unless a later pattern brings them back.

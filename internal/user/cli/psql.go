@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type psqlVerb struct {

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/app/procfile"
 	"tidewell/internal/build/plan"
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/bundle"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/detect"
-	"tidewell/internal/user/procfile"
 )
 
 func inNewFolder(t *testing.T, script string) {

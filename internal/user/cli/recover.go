@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type recoverVerb struct {

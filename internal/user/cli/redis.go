@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type redisVerb struct {

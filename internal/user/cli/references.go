@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // markReferences fills in change.Refer, from the values that were typed or that configEnv gives. Those of a .env are always text.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type releasesVerb struct {

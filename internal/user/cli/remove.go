@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type removeVerb struct {

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/proxy"
 	"tidewell/internal/front/requests"
-	"tidewell/internal/user/client"
 )
 
 var requestColumns = []string{"time", "method", "host", "path", "status", "took_ms", "bytes_in", "bytes_out", "outcome", "wake", "user_agent"}

@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type restartVerb struct {

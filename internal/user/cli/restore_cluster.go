@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/wait"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type rewindVerb struct {

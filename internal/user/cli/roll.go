@@ -11,7 +11,7 @@ import (
 	"strings"
 	"syscall"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/user/roll"
 )
 

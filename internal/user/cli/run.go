@@ -5,7 +5,7 @@ import (
 	"context"
 	"os"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type runVerb struct {

@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 )
 
 type settingsVerb struct {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
 )
 
 func TestShownSettingsReadBackAsTheyWereSet(t *testing.T) {

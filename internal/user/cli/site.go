@@ -14,9 +14,9 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
+	"tidewell/internal/app/procfile"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/user/detect"
-	"tidewell/internal/user/procfile"
 )
 
 // trimSite leaves out what a site must not publish, and refuses a doubtful one. It returns the project's patterns with those that nothing may undo.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host"
-	"tidewell/internal/user/client"
 )
 
 type statusVerb struct {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type suspendVerb struct {

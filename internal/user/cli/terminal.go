@@ -11,7 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // isInteractive is false for a job in the background, which would be stopped if it changed the terminal.

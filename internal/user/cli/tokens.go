@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"tidewell/internal/app/procfile"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/token"
-	"tidewell/internal/user/client"
-	"tidewell/internal/user/procfile"
 )
 
 type tokensVerb struct {

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/front/upstream"
-	"tidewell/internal/user/client"
 	"tidewell/internal/user/login"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 type turnVerb struct {

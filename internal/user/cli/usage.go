@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/stack/usage"
-	"tidewell/internal/user/client"
 )
 
 type usageVerb struct {

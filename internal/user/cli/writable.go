@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // noFolders in a list drops all folders but the list's.

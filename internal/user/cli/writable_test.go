@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 func TestScratchTakesNoFolderOffThePersistedOnes(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tidewell/internal/app/procfile"
 	"tidewell/internal/stack/bundle"
-	"tidewell/internal/user/procfile"
 )
 
 // folder reads a project's files. One that is missing reads as empty. It keeps the first error of a file that decides the plan.

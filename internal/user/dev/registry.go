@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // registryDir holds a link to the cluster.json of each running dev cluster, named by

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewell/internal/format"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // Cluster is a *client.Client.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/engine/platform"
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 )
 
 // fleet stands in for a cluster. A node stops 2 s after its command, is away for 10 s, and has redundancy 20 s later.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/user/client"
+	"tidewell/internal/front/client"
 	"tidewell/internal/wait"
 )
 

@@ -4,4 +4,4 @@ Status: fixed. Rank B.
 
 [The design](../../design/whose-variable.md) has the fix and its options.
 
-**Tests.** `TestDeploy/dotenv` in `test/e2e`, and `TestEnv` in `internal/user/procfile`.
+**Tests.** `TestDeploy/dotenv` in `test/e2e`, and `TestEnv` in `internal/app/procfile`.

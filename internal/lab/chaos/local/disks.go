@@ -14,10 +14,10 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/machine"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -14,10 +14,10 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/chaos/witness"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -5,8 +5,8 @@ import (
 	"io"
 	"slices"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos/history"
-	"tidewell/internal/user/client"
 )
 
 // restartNext restarts the nodes in turn, and so upgrades those that began with an earlier program.

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
-	"tidewell/internal/user/client"
 	"tidewell/internal/wait"
 )
 

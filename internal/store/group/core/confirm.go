@@ -3,7 +3,7 @@ package core
 import (
 	"math"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wire"
 )
 

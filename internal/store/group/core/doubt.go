@@ -3,7 +3,7 @@ package core
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 	"tidewell/internal/store/group/wal"
 )
 

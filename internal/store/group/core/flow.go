@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // A quorum commits without its slowest follower, which could so fall behind without bound, and

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 )
 
 func TestASuccessorIsGreetedOnceASecondAndANewAddressAtOnce(t *testing.T) {

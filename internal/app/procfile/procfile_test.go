@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"tidewell/internal/user/procfile"
+	"tidewell/internal/app/procfile"
 )
 
 // savedForms returns a file as different editors save it.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 )
 
 // cutTrio returns nodes 1, 2 and 3. The first two cannot dial each other until heal is called.

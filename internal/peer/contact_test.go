@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/peer"
-	"tidewell/internal/cluster/peer/peertest"
+	"tidewell/internal/peer"
+	"tidewell/internal/peer/peertest"
 )
 
 // countingConn counts a round trip for its making, and whenever an answer follows something that it has sent.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewell/internal/cluster/peer"
+	"tidewell/internal/peer"
 )
 
 // Key is the cluster key of every test network.
