@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/front/client"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
-	"tidewell/internal/user/client"
 )
 
 func describePoint(p ledger.Point) client.Point {
