@@ -13,8 +13,8 @@ The programs were `12867e1b`, and `80c0e1c7` and `d03ac4db` for migrations, `app
 | A blank `KEY=` in a later `.env` emptied the secret that `app.json` had generated | The secret counted as a file's value | It counts as set by hand |
 | A second deploy that began while the first was building replaced that secret, and ran `postdeploy` again | Each client had seen an app with no release | The node refuses the second. Rails' generated key looks open to the same race, which was not tried |
 | After a kill in a first deploy, its repeat ran `postdeploy` on the same database again | The name and its data stay at `v0` | The manual says so |
-| RQ's delayed jobs waited over ten minutes after a release or a crash | The new worker finds the scheduler's lock taken | [Open](../bugs/open/deploy-stalls-rq-scheduler.md) |
-| `rewind` counts no job of RQ or Celery | | [Open](../bugs/open/rewind-counts-no-python-jobs.md) |
+| RQ's delayed jobs waited over ten minutes after a release or a crash | The new worker finds the scheduler's lock taken | [Open](../bugs/fixed/deploy-stalls-rq-scheduler.md) |
+| `rewind` counts no job of RQ or Celery | | [Open](../bugs/fixed/rewind-counts-no-python-jobs.md) |
 
 The manual lacked five things, which it now says: what a crash does to Celery's tasks, that a fork runs the jobs of a pg-boss in its server,
 that `rewind` drops jobs which it does not count, that a total adds up peaks, and that bills are not archived.
