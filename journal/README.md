@@ -210,6 +210,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
 | Tests and measurements | [long-tests-again](runs/long-tests-again.md) | No loss and no wrong answer was reported, but seven tests failed on a swamped machine. All have passed since, two of them after a change. |
+| Tests and measurements | [long-tests-at-4fd2b377](runs/long-tests-at-4fd2b377.md) | All 54 fuzzers and 87 long tests passed, and none showed a loss or a wrong answer. One test was outdated, two missed `takeover` on a swamped machine, and 23 were not run to their end. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
 | Tests and measurements | [peers-of-441b5d3e](runs/peers-of-441b5d3e.md) | A Node stack with 1 GB of heap wakes in 73 ms on a route that it knows, and in 202 on a new one. CRIU restores such a process in 382 ms lazily and 728 eagerly. The goal of five times the best peer is missed on like work: it is 1.9. Stands: yes. |
