@@ -80,3 +80,5 @@ A time limit ended each run after two storms, so the rows were not audited. The 
 The pause helps the median too, but the long chains pay for it, so it was left out. It was not tried together with the others.
 
 **Tests.** `TestACappedDiskLoadsASmallTreeWholeUnlessItIsFailing`, `TestPiecesThatPackWellShareAReadWhichOutlastsTheFirstsRelease`, `TestACappedDiskIsAskedForWholeWindowsOfASmallSkeleton`, `TestACappedDiskStreamsASmallHeapOnlyForALongChain` and `TestATreeIsLoadedWholeOnlyIfItFits`.
+
+On a fast disk the merged reads [cost a lone wake nothing](threads-abreast.md#each-ones-gain): five pairs had a median p50 of 47 ms before, and 48 after.

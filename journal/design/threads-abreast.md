@@ -29,6 +29,25 @@ A log of every fault showed two causes.
 Those waits are the machine's noise, and show no gain. In the test, eight threads on 24 pages read 113 to 240 pages before, and now 27 to 35.
 Node and Python fault on one thread and stay under 1,500, so nothing changes for them.
 
+The same three times on a machine that ran nothing else, six to eight wakes each. Its host was short of processors: the cores waited 56, 26 and 18 s for it. The bytes fall in every run; the waits again show no clear gain.
+
+| | Faults on the disk, median | MB read, mean | Wait, median | Slowest |
+|---|---|---|---|---|
+| Before | 1,714, 1,716, 1,615 | 72, 214, 156 | 373, 199, 214 | 985, 320, 543 |
+| Shared reads | 1,524, 1,340, 1,445 | 53, 93, 94 | 465, 187, 219 | 943, 332, 356 |
+| … and the allowance | 1,383, 1,198, 1,443 | 58, 80, 62 | 475, 174, 196 | 799, 191, 493 |
+
+**A lone wake pays nothing** for these changes and [the merged reads](capped-disks.md#when-requests-run-out). Five pairs ran in turn, with the seeds 410301 to 410305, while the cores waited at most 0.2 s for their host.
+
+    bin/tidelab bench lone --stacks 3 --heap-mb 128 --db-mb 8 --cache-mb 8 --idle 0s --rest 200ms --train 1 --wakes 30 --time-limit 9s
+
+| 11 or 12 wakes a run | p50 | Slowest | CPU a wake |
+|---|---|---|---|
+| Before, `4fd2b377` | 46, 47, 50, 48, 45 | 66, 257, 103, 65, 55 | 143, 155, 154, 146, 133 |
+| After, `eaa8dcbf` | 49, 48, 49, 46, 48 | 59, 87, 59, 69, 67 | 155, 150, 147, 144, 146 |
+
+Three earlier pairs, with `49b59a70`, had looked like a loss: 46, 112 and 50 before, and 70, 82 and 67 after. All of those but the 46 and the 50 ran on the short host above.
+
 **A race that the test found.** A fault could see its page missing, and reach the forecast just after the other's read had ended. One such repeat bought 64 pages. The page is now looked at again under the forecast's lock.
 
 ## What lost, or was not built
