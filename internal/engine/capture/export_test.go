@@ -16,3 +16,6 @@ func ChangeVDSO(t *testing.T) {
 		return m, err
 	}
 }
+
+// HasDied is hasDied.
+var HasDied = hasDied

@@ -9,6 +9,7 @@ package stub
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -66,6 +67,9 @@ func Start(opts Options) (*Init, error) {
 	// Descriptors 0 to 2 are placeholders, which setUp closes.
 	files := []uintptr{0: program.Fd(), 1: program.Fd(), 2: program.Fd(), controlFD: uintptr(pair[1])}
 	pid, err := syscall.ForkExec("/proc/self/fd/0", []string{"tidewell-init"}, &syscall.ProcAttr{Files: files, Sys: attributes})
+	if errors.Is(err, unix.EBADF) { // ForkExec needs a number above the highest of the files, which the limit may deny
+		err = unix.EMFILE
+	}
 	if err != nil {
 		control.Close()
 		return nil, fmt.Errorf("start stub: %w", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/damage/damagetest"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/stub/stubtest"
 )
@@ -151,4 +152,11 @@ func BenchmarkStart(b *testing.B) {
 		<-init.Done()
 		b.StartTimer()
 	}
+}
+
+func TestAStartAtTheTopOfTheDescriptorTableFailsAsAShortage(t *testing.T) {
+	stub.RenumberProgram(t, 900)
+	damagetest.LeaveDescriptors(t, 20)
+	_, err := stubtest.New(stub.Options{})
+	require.ErrorIs(t, err, unix.EMFILE)
 }
