@@ -9,7 +9,7 @@ Status: fixed. Rank C.
 **Cause.** A rebuild that lacks descriptors is tried again. But after the resume, the usher lists each process's threads in `/proc`, and killed the tree if it could not. The image is spent by then.
 So a neighbour's rebuild had to take the last descriptor in just that moment. We had also suspected the request's deadline, but a start does not run under it.
 
-**Reproduced** by taking all descriptors away just before PostgreSQL's resume: the same log and the same counts, in 2 runs of 2. Chance alone did not do it in eight sweeps of 40 to 84 descriptors.
+**Reproduced** by taking all descriptors away just before PostgreSQL's resume: the same restart and the same wrong count, in 2 runs of 2. The line with the status was dropped from the log in that shortage. Chance alone did not do it in eight sweeps of 40 to 84 descriptors.
 With the fix, a stack kept all three parts with 0, 1 or 3 descriptors left at the resume of each.
 
 **Fix.** The usher waits until the shortage ends or the tree is killed. Its threads are parked meanwhile. A wake that goes well makes no further call.
