@@ -920,6 +920,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-folder-stays-away](bugs/fixed/shared-folder-stays-away.md) | C | A shared folder or file that was away at a wake stayed empty until the next sleep. | fixed |
 | [shared-link-not-found](bugs/fixed/shared-link-not-found.md) | C | A socket, file or folder that was shared by a path with a link outside `/opt` was not found by that path. | fixed |
 | [shell-replaces-variables](bugs/fixed/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | fixed |
+| [shortage-kills-resumed-part](bugs/fixed/shortage-kills-resumed-part.md) | C | A node that was short of descriptors could kill a part that it had just woken. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [sidekiq-cron-gets-no-wake](bugs/fixed/sidekiq-cron-gets-no-wake.md) | C | A sleeping app was not woken for a sidekiq-cron rule in English, in Rails' own time zone or in one of the gem's namespaces. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
