@@ -114,4 +114,6 @@ With the lanes side by side, `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp
 **At `a12162ba`,** with a load near 100 and about a fifth of the time stolen, two failed once each, and neither was reproduced.
 `TestPointsAndRewindsHoldUnderFaults` saw a stack silent for 14.1 s through two losses of power and a partition, of which 4.0 were starved. Meanwhile another stack was tried many times a second on a replica that was behind.
 In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never showed the stopped voter as demoted. It then passed 30 of 30 times. By reading, that is a race in the product: a demotion drops the voter and then enrols it as a learner, and nothing repeated the second step if it failed.
-Both are mended: [the demotion](../../design/reboot-beside-dead-node.md#a-demotion-that-is-cut-short) and [the replica that was behind](slow-takeover.md#a-replica-that-waits-for-a-copy). What the silent stack itself waited for is not known.
+Both are mended: [the demotion](../../design/reboot-beside-dead-node.md#a-demotion-that-is-cut-short) and [the replica that was behind](slow-takeover.md#a-replica-that-waits-for-a-copy). What the silent stack itself waited for is not known; a later failure of the same shape was [the kernel's cgroup lock](../../design/cgroup-lock.md).
+
+**Beside other work, at loads of 190 to 290,** five tests failed once each. `TestChoresHoldBesideFullAndDamagedDisks` and `TestNothingFailsBetweenOrDuringOrderlyRestarts` were starved for up to 29 s at a time by compilers, and had boots and 502s. `TestPromisesHoldUnderFaultsOfDisks`, `TestPointsAndRewindsHoldUnderFaults` and `TestReadsThatHangOnTheHome` missed the 10 s of a takeover while that lock was crowded. No write was lost in the four chaos runs.
