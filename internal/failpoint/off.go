@@ -2,13 +2,24 @@
 
 package failpoint
 
-import "time"
+import (
+	"fmt"
+	"os"
+	"time"
+)
+
 
 // Hit marks a named step.
 func Hit(string) {}
 
 // HitFor is Hit for a step of one app.
-func HitFor(_, _ string) {}
+func HitFor(app, step string) {
+	if probe != nil {
+		fmt.Fprintln(probe, time.Now().UnixMilli(), os.Getpid(), app, step)
+	}
+}
+
+var probe, _ = os.OpenFile(os.Getenv("TW_PROBE"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 
 // Removed reports whether a test took the guard out.
 func Removed(Guard) bool { return false }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"tidewell/internal/failpoint"
 	"context"
 	"errors"
 	"fmt"
@@ -75,6 +76,7 @@ func (c *redisPart) addSpareKeys(ctx context.Context, sealed Sealed) (Sealed, er
 	} else if err := c.storeHeldKeys(ctx); err != nil {
 		return Sealed{}, err
 	}
+	failpoint.HitFor(c.in.spec.ID.Name(), "keys")
 	part, left := sealed.Parts[app.Cache], c.state().sealed
 	part.SpareData, part.DataFormat = left.Image, left.DataFormat
 	if part.DataLost = left.Image.IsZero(); part.DataLost {

@@ -43,6 +43,7 @@ type start struct {
 // run wakes the part, or else boots it. The image is spent meanwhile.
 func (s *start) run(ctx context.Context, ahead *rebuild) (*process, error) {
 	in, name, kind := s.part.in, s.part.name, s.part.kind
+	defer func() { failpoint.HitFor(in.spec.ID.Name(), "up."+string(name)) }()
 	spent := in.inBackground(func() error {
 		return s.trace.time("spend", func() error { return in.spec.Spend(ctx, name) })
 	})

@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"tidewell/internal/failpoint"
 	"context"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 // from then on. What is not done when ctx ends is killed.
 func (m *Manager) Close(ctx context.Context) {
 	m.closing.Store(true)
+	failpoint.HitFor("-", "STOP")
 	for _, r := range m.allResidents() {
 		r.tell(life.NodeStops{})
 	}

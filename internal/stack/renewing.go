@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"tidewell/internal/failpoint"
 	"cmp"
 	"context"
 
@@ -13,6 +14,7 @@ import (
 func (m *Manager) ExpectReboot(stop bool) {
 	m.keepsImages.Store(!stop)
 	m.rebooting.Store(true)
+	failpoint.HitFor("-", "PREPARE")
 }
 
 // ExpectsReboot reports whether ExpectReboot was called.

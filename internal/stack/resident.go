@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"tidewell/internal/failpoint"
 	"cmp"
 	"context"
 	"maps"
@@ -92,6 +93,7 @@ func (r *resident) step(event life.Event) {
 	now, before := time.Now(), r.life.Phase()
 	effects := r.life.Step(now, event)
 	if phase := r.life.Phase(); phase != before {
+		failpoint.HitFor(r.id.Name(), "="+phase.String())
 		if before.HasEpoch() && !phase.HasEpoch() {
 			r.session.Swap(nil).close()
 		}
