@@ -201,7 +201,7 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 		base.History = current.History // or going back could drop the way forward
 		base = base.WithOff(current.Off...)
 		if change.KeepEnv {
-			base.Env, base.EnvFromFile = current.Env, current.EnvFromFile
+			base.Env, base.EnvFromFile, base.EnvReferences = current.Env, current.EnvFromFile, current.EnvReferences
 		}
 		nameRolledBack(current.Env, base.Env, out)
 	}
@@ -233,6 +233,10 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 			return next, err
 		}
 		next.Borrows = a.Bundles.Borrows(next.Bundle)
+	} else if change.Persist != nil || change.Scratch != nil {
+		if err := a.addMissingFolders(call, &next, kept); err != nil {
+			return next, err
+		}
 	}
 	if next.Schedulers, err = a.findSchedulers(ctx, call.id, next); err != nil {
 		return next, err
