@@ -17,6 +17,9 @@ The tests [excuse only time without a processor](excusing-starvation.md), so the
 | Skip the sweep if another node is at it | A tree that died after the other's listing would stay until the next start |
 | **Wait for a lock on the parent folder** | Chosen. One sweeper stands in the kernel's queue, and those after it find little to do |
 
-MEASURED
+**Measured** with a stand-in: 16 processes swept the same 156 cgroups, while another made one in three hierarchies. That took 27, 0.7 and 19 ms in the mean without turns, and 0.6, 8 and 7 with them, alternately on a noisy machine. So the gain is likely, and not shown.
+In the next run of CI, with nothing beside it, no test failed, and the slowest of 70 probes took 0.24 s. That is no pair either.
+
+**The price** is a backlog. While the fault tests killed nodes by the dozen, the one sweeper fell behind, and the machine had up to 29,000 cgroups of each kind. They were down to 4,300 two minutes later.
 
 The lock is still shared with whatever else makes cgroups, so a hundred nodes that start together are slow. A machine with one node never had the problem.
