@@ -125,6 +125,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
+| Tests and measurements | [cgroup-lock](design/cgroup-lock.md) | On a machine with many nodes, starts queued on the kernel's one cgroup lock, and takeovers missed their 10 s with idle processors. |
 | Tests and measurements | [checker-kinds](design/checker-kinds.md) | Testers found losses and wrong answers that the checker could not have seen, because its load never did what they did. |
 | Tests and measurements | [checker](design/checker.md) | Clients' histories are judged against each promise. Stands: yes. |
 | Tests and measurements | [exact-replay](design/exact-replay.md) | Why the simulation overlays Go's runtime instead of passing a scheduler around, and how its time under the race detector was cut. |
@@ -147,6 +148,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
+| The cluster and its front | [one-deadline](design/one-deadline.md) | The waits under the promised 5 s are derived in one package, and three packages moved so that fewer areas import each other. |
 | The cluster and its front | [openapi](design/openapi.md) | The file is generated from the route table and the Go types, and streams become JSON on the node that was called. |
 | The cluster and its front | [order-of-deploys](design/order-of-deploys.md) | The deploy that began last stays, and a maintenance page sets no bar for the server that it stood in for. |
 | The cluster and its front | [peer](design/peer.md) | Nodes dial each other on demand, and a stream is its own connection. Stands: yes. |
