@@ -8,7 +8,7 @@ From the developers' own runs and reading; they are models. It is known bug 45.
 machines.
 
 **Now.** [The whole fleet](../../runs/fleet-strict.md#the-result), with small stacks and short of processors, had a p99 of 988 ms. Beside faults it refused three wakes.
-[On 48 machines](../../runs/fleet-share-of-1200.md), 60 of 1,200 wakes of `fleet-share` missed. 34 were slow, most of them on hosts that were short of processors.
+[On 48 machines](../../runs/fleet-share-of-1200.md), 60 of 1,200 wakes of `fleet-share` missed. 34 were slow, most of them on hosts that were short of processors. [Later, on 14](../../runs/fleet-share-of-d6f80b0b.md), 14 of 350 did, and all were slow.
 In [the true `full-storm`](../../runs/scenarios-beside-53947997.md) of `35186f9b`, 3 of 126 wakes took over 500 ms, and no next request did. In `small`, at `5689e1c8`, 5 of 135 did.
 [What they wait for](../../design/storm-roofline.md) has its own page. In a short form `slow-disk` [now meets its median](../../design/capped-disks.md#when-requests-run-out), and refused nothing.
 
