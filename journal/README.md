@@ -205,6 +205,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [fleet-share-of-1200](runs/fleet-share-of-1200.md) | On 48 machines 60 of 1,200 wakes missed, where 6 may. 34 were slow, 28 of them on a host that was short of processors; the others booted or were not cold. |
+| Tests and measurements | [fleet-share-of-d6f80b0b](runs/fleet-share-of-d6f80b0b.md) | 14 of 350 wakes missed 500 ms, where 1 in 200 may. None booted or broke a rule, and 13 ran on a host that was short of processors. |
 | Tests and measurements | [fleet-share-on-machines](runs/fleet-share-on-machines.md) | With the true timers, 23 of 300 wakes missed 500 ms, against 20 of 90 before this round's work on the wake. The target is not met, and the tail is the hosts' steal. |
 | Tests and measurements | [fleet-strict](runs/fleet-strict.md) | On 3,003 nodes, 15,015 stacks woke within a minute at a p99 of 988 ms. With 5% of the machines silent, 170 wakes missed, and every replica kept every write. Stands: yes. |
 | Tests and measurements | [full-storm-of-b413d424](runs/full-storm-of-b413d424.md) | No wake of 84 took over 500 ms, against 11 at `53947997`. That is two pairs, and too few for a p99. |
