@@ -217,6 +217,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [long-tests-at-4fd2b377](runs/long-tests-at-4fd2b377.md) | All 54 fuzzers and 87 long tests passed, and none showed a loss or a wrong answer. One test was outdated, two missed `takeover` on a swamped machine, and 23 were not run to their end. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
+| Tests and measurements | [mixed-storm-of-0c2204c0](runs/mixed-storm-of-0c2204c0.md) | The target is missed: the p99 is 3,052 ms, with a p50 of 102, and two wakes were refused. The three runs had a p99 of 638, 24,036 and 341; in the second the host took 450 s from the machine's cores. Stands: yes. |
 | Tests and measurements | [peers-of-441b5d3e](runs/peers-of-441b5d3e.md) | A Node stack with 1 GB of heap wakes in 73 ms on a route that it knows, and in 202 on a new one. CRIU restores such a process in 382 ms lazily and 728 eagerly. The goal of five times the best peer is missed on like work: it is 1.9. Stands: yes. |
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [promises-at-004b184f](runs/promises-at-004b184f.md) | None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too. |
