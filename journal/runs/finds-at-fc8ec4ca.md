@@ -17,7 +17,7 @@ The seven bugs of `reports/` that the last check left open are gone, and `durabl
 
 ## Outdated
 
-A twin is a copy that changes only the set-up. All ran at `0604a1ae`, but for the twin of `mend_deletes_good_files`, at `fc8ec4ca`.
+A twin is a copy that changes only the set-up. All ran at `0604a1ae`, but for the twin of `mend_deletes_good_files`, at `fc8ec4ca`. A second reader, a model, read these reasons and the twins' changes, and accepted them. The changelog names the first change.
 
 | Script | What it says | Why | Its twin |
 |---|---|---|---|
