@@ -9,7 +9,7 @@ So `make test-long` has still never passed whole.
 
 | Test | What happened |
 |---|---|
-| `TestARestartLosesNeitherAResetNorThePacketBehindIt` | Outdated by `fcdefb89`: [an unread packet whose sender is gone puts a save off](../bugs/fixed/hidden-kernel-state.md), so the app stops cleanly. It now demands that this app finds its packet at SIGTERM, and that a third, which has read it, keeps its memory. That passed 10 times of 10. It is as strict about loss and looser about the sleep, and has had no second reader. A second reader, a model, accepted it: the packet is demanded in all three cases |
+| `TestARestartLosesNeitherAResetNorThePacketBehindIt` | Outdated by `fcdefb89`: [an unread packet whose sender is gone puts a save off](../bugs/fixed/hidden-kernel-state.md), so the app stops cleanly. It now demands that this app finds its packet at SIGTERM, and that a third, which has read it, keeps its memory. That passed 10 times of 10. It is as strict about loss and looser about the sleep. A second reader, a model, accepted it: the packet is demanded in all three cases |
 | `TestARebootJustAfterADeathLosesNothing` | `takeover`: 15.0 s. Two nodes took 15 and 17 s to start, and were ready within 0.2 s of each other. The stack answered 0.2 s later |
 | `TestACrashBesideADemotedNodeHeals` | `takeover`: 11.3 s. The node took 2.9 s to start, and the database 4.9 s, of which its boot was 1 s. Another stack waited 2.2 s for its sandbox just then |
 
