@@ -222,6 +222,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [promises-at-004b184f](runs/promises-at-004b184f.md) | None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too. |
 | Tests and measurements | [promises-at-1bb02dc5](runs/promises-at-1bb02dc5.md) | None of 142,648 acknowledged writes was lost or doubled, and no answer was stale. An earlier find showed a new loss of a cache, since fixed. Starved nodes missed deadlines, and two outages had other causes. |
+| Tests and measurements | [promises-at-fc8ec4ca](runs/promises-at-fc8ec4ca.md) | None of 213,341 acknowledged writes was lost or doubled, and no answer was stale. Of 44 promises only `wake-time` was broken. The mixed faults ended themselves after 19 of their 30 minutes. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes. |
@@ -272,6 +273,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
 | [crash-delays-rq-jobs](bugs/open/crash-delays-rq-jobs.md) | C | After a crash, the jobs of an app with RQ's scheduler wait for up to a minute. | open |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
+| [drain-holds-a-stack](bugs/open/drain-holds-a-stack.md) | C | A drain that meets a sleep and a move of one stack can hold its requests for almost 7 s. | open |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
 | [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
@@ -296,6 +298,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
+| [roll-check-ignores-placement](bugs/open/roll-check-ignores-placement.md) | C | `tidelab chaos` ends a run if `roll` restarts a node while another is away, even if the two share no stack. | open |
 | [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
 | [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
 | [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
