@@ -209,6 +209,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-share-of-d6f80b0b](runs/fleet-share-of-d6f80b0b.md) | 14 of 350 wakes missed 500 ms, where 1 in 200 may. None booted or broke a rule, and 13 ran on a host that was short of processors. |
 | Tests and measurements | [fleet-share-on-machines](runs/fleet-share-on-machines.md) | With the true timers, 23 of 300 wakes missed 500 ms, against 20 of 90 before this round's work on the wake. The target is not met, and the tail is the hosts' steal. |
 | Tests and measurements | [fleet-strict](runs/fleet-strict.md) | On 3,003 nodes, 15,015 stacks woke within a minute at a p99 of 988 ms. With 5% of the machines silent, 170 wakes missed, and every replica kept every write. Stands: yes. |
+| Tests and measurements | [full-storm-of-6a19c98b](runs/full-storm-of-6a19c98b.md) | The slowest wakes of three runs took 371, 417 and 454 ms, against the release's 1,411, 1,052 and 1,072. That is too few wakes for a p99. |
 | Tests and measurements | [full-storm-of-b413d424](runs/full-storm-of-b413d424.md) | No wake of 84 took over 500 ms, against 11 at `53947997`. That is two pairs, and too few for a p99. |
 | Tests and measurements | [full-storm-of-c1282c40](runs/full-storm-of-c1282c40.md) | Late wakes fell from 20 to 7 of 126, and late next requests from 33 to none. The target is still missed, and the first full-size run of `fleet-share` failed. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |

@@ -10,7 +10,7 @@ machines.
 **Now.** [The whole fleet](../../runs/fleet-strict.md#the-result), with small stacks and short of processors, had a p99 of 988 ms. Beside faults it refused three wakes.
 [On 48 machines](../../runs/fleet-share-of-1200.md), 60 of 1,200 wakes of `fleet-share` missed. 34 were slow, most of them on hosts that were short of processors. [Later, on 14](../../runs/fleet-share-of-d6f80b0b.md), 14 of 350 did, and all were slow.
 [The true `mixed-storm`](../../runs/mixed-storm-of-0c2204c0.md) of `0c2204c0` has a p99 of 3,052 ms over 1,104 wakes. One of its three runs, on a host very short of processors, refused 2 wakes and 38 next requests, and failed 15. The other two had 9 late wakes of 736.
-In [the true `full-storm`](../../runs/scenarios-beside-53947997.md) of `35186f9b`, 3 of 126 wakes took over 500 ms, and no next request did. In `small`, at `5689e1c8`, 5 of 135 did.
+In [the true `full-storm`](../../runs/full-storm-of-6a19c98b.md) of `6a19c98b`, none of 126 wakes took over 500 ms, and no next request did. In `small`, at `5689e1c8`, 5 of 135 did.
 [What they wait for](../../design/storm-roofline.md) has its own page. In a short form `slow-disk` [now meets its median](../../design/capped-disks.md#when-requests-run-out), and refused nothing.
 
 **Before.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
