@@ -26,8 +26,10 @@ const (
 	Six Level = 6
 	// Seven follows 53947997, which is at Six.
 	Seven Level = 7
+	// Eight follows 3674944e, which is at Seven.
+	Eight Level = 8
 	// Current is the highest level that this program knows.
-	Current = Seven
+	Current = Eight
 )
 
 // ErrTooLow means that a replica runs a release that could not keep what was to be stored.
