@@ -26,7 +26,7 @@ The first row is still there, as what happens when the pool runs dry (`--sandbox
 - **Cells copy a template mount namespace**, not the node's, which would pin every other stack's volume.
 - **A stub is born in its cgroup.** Moving a process waits for an RCU grace period, so under version 1 the forking thread moves itself, and version 2 has `CLONE_INTO_CGROUP`.
 - **Empty cgroups are reused, and only changed limits are written.** Writing all three at claim and at release was 6% of a set's CPU, half of it in setting the CPU
-  quota, which visits every cgroup. Claiming three cells went from 1.4 to 1.0 ms.
+  quota, which visits every cgroup. Claiming three cells went from 1.4 to 1.0 ms. The reuse [was later undone](../bugs/fixed/cgroup-outlives-tenant.md).
 - **The app is rebuilt before its volume exists.** The volume comes with the epoch, 6 to 11 ms into a wake. The engine asks before it opens a path, and only a path under `/data` waits.
 
 **What failed.** The sandbox's `passwd`, `hosts` and `resolv.conf` were first bind mounts on the machine's files. Installing a package that adds a user renames a new

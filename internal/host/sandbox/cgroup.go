@@ -7,76 +7,55 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/app"
 	"tidewell/internal/engine/stub"
 )
 
-const (
-	cpuPeriodMicros = 100_000
-	// maxIdleCgroups bounds the boxes' cgroups that are kept for reuse, each with a few cells'. A memory cgroup is slow
-	// to make, and once removed it lingers for as long as any page it read is cached.
-	maxIdleCgroups = 96
-)
+const cpuPeriodMicros = 100_000
 
 var errNoCPU = errors.New("the node's cgroup lacks the cpu controller, so it cannot limit or share out CPU time: " +
 	"start the node under `systemd-run --scope -p Delegate=yes`")
 
 // cgroupTree is the folder beneath the node's own cgroup that holds one cgroup for
 // each box. Its methods, and those of its cgroups, do nothing on nil.
+//
+// No cgroup is used twice: it keeps its counters, and the charges for all that it has cached.
 type cgroupTree struct {
 	layout  cgroupLayout
 	name    string
 	offered []string // the controllers
 	noCPU   bool     // the cpu controller is missing
 	next    atomic.Int64
-	idle    chan *cgroup
+
+	removing sync.Mutex // each removal takes the kernel's one lock of all cgroups, which new boxes need too
+	removals sync.WaitGroup
 }
 
 type cgroup struct {
 	tree   *cgroupTree
-	name   string       // relative to the node's own cgroup
-	limits Limits       // in force
-	home   chan *cgroup // where it waits for its next use
-
-	// Of one that holds others.
-	idle  chan *cgroup
-	pools map[string]*cgroup
-	// earlierCPU is what its former tenants have used.
-	earlierCPU time.Duration
+	name   string             // relative to the node's own cgroup
+	limits Limits             // in force
+	pools  map[string]*cgroup // of one that holds others
 }
 
-// take returns a cgroup for a box.
+// take returns a new cgroup for a box.
 func (t *cgroupTree) take() (*cgroup, error) {
 	if t == nil {
 		return nil, nil
 	}
-	return takeIdle(t.idle, func() (*cgroup, error) { return t.makeParent(fmt.Sprint(t.name, "/", t.next.Add(1))) })
+	return t.makeParent(fmt.Sprint(t.name, "/", t.next.Add(1)))
 }
 
-// takeChild returns a cgroup for a cell.
+// takeChild returns a new cgroup for a cell.
 func (g *cgroup) takeChild() (*cgroup, error) {
 	if g == nil {
 		return nil, nil
 	}
-	return takeIdle(g.idle, func() (*cgroup, error) { return g.tree.make(fmt.Sprint(g.name, "/", g.tree.next.Add(1))) })
-}
-
-func takeIdle(idle chan *cgroup, fresh func() (*cgroup, error)) (*cgroup, error) {
-	select {
-	case g := <-idle:
-		return g, nil
-	default:
-	}
-	g, err := fresh()
-	if err == nil {
-		g.home = idle
-	}
-	return g, err
+	return g.tree.make(fmt.Sprint(g.name, "/", g.tree.next.Add(1)))
 }
 
 func (t *cgroupTree) make(name string) (*cgroup, error) {
@@ -96,7 +75,7 @@ func (t *cgroupTree) makeParent(name string) (*cgroup, error) {
 			return nil, errors.Join(err, t.layout.remove(name))
 		}
 	}
-	g.idle, g.pools = make(chan *cgroup, len(app.Parts)+1), map[string]*cgroup{}
+	g.pools = map[string]*cgroup{}
 	return g, nil
 }
 
@@ -104,28 +83,20 @@ func (t *cgroupTree) close() error {
 	if t == nil {
 		return nil
 	}
+	t.removals.Wait()
 	return t.layout.remove(t.name)
 }
 
-// release gives back a cgroup whose processes are gone.
+// release removes a cgroup whose processes are gone, in the background: a wake may be waiting for their end.
 func (g *cgroup) release() {
 	if g == nil {
 		return
 	}
-	// The count of kills cannot be reset. Roomy limits stay, since they leave the next
-	// stub alone and the next tenant is likely to want the same.
-	next := g.limits
-	if next.MemoryBytes < 256<<20 || next.Processes < 64 || next.CPUs > 0 {
-		next = Limits{}
-	}
-	if g.limit(next) == nil && (g.idle != nil || !g.outOfMemory()) { // a parent's count is not used
-		select {
-		case g.home <- g:
-			return
-		default:
-		}
-	}
-	_ = g.tree.layout.remove(g.name) // tried again when the tree is closed
+	g.tree.removals.Go(func() {
+		g.tree.removing.Lock()
+		defer g.tree.removing.Unlock()
+		_ = g.tree.layout.remove(g.name) // tried again with its parent, and when the tree is closed
+	})
 }
 
 func (g *cgroup) path(controller, file string) string {
@@ -144,7 +115,7 @@ func (g *cgroup) limit(l Limits) error {
 	for path, value := range g.settings(l) {
 		if value != old[path] {
 			if err := writeControl(path, value); err != nil {
-				g.limits = Limits{MemoryBytes: 1, CPUs: 1, Processes: 1} // unknown, so release resets them all
+				g.limits = Limits{MemoryBytes: 1, CPUs: 1, Processes: 1} // unknown, so the next change writes them all
 				return err
 			}
 		}

@@ -115,7 +115,7 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
-	return &cgroupTree{layout: l, name: name, offered: offered, noCPU: !slices.Contains(offered, "cpu"), idle: make(chan *cgroup, maxIdleCgroups)}, nil
+	return &cgroupTree{layout: l, name: name, offered: offered, noCPU: !slices.Contains(offered, "cpu")}, nil
 }
 
 // offered returns the controllers that the node may use. It can do without cpu, which

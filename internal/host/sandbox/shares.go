@@ -78,13 +78,10 @@ func (s *shares) widenPool(t *Tenant) (*cgroup, error) {
 	return pool, pool.limit(limits)
 }
 
-// close gives the box's cgroup back.
+// close removes the box's cgroup.
 func (s *shares) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cgroup != nil { // now, and not in the next tenant's wake
-		s.cgroup.earlierCPU, _ = s.cgroup.usedCPU()
-	}
 	s.cgroup.release()
 	s.cgroup, s.isClosed = nil, true
 }

@@ -35,10 +35,10 @@ func (b *Box) Usage(withMemory bool) (used Usage, _ bool) {
 	}
 	b.mu.Lock() // not held meanwhile, since a part that wakes needs it
 	defer b.mu.Unlock()
-	if b.isClosed { // the cgroup may be another tenant's by now
+	if b.isClosed { // the cgroup may have gone meanwhile
 		return Usage{}, false
 	}
-	used.CPU = max(total-g.earlierCPU, 0)
+	used.CPU = total
 	return used, true
 }
 

@@ -11,9 +11,5 @@ func (s *shares) Yield() (restore func()) {
 		file, least, usual = "cpu.weight", "1", "100"
 	}
 	_ = writeControl(g.path("cpu", file), least) // a failure leaves it the share of one app
-	return func() {
-		if writeControl(g.path("cpu", file), usual) != nil {
-			g.home = nil // no app is to get this cgroup
-		}
-	}
+	return func() { _ = writeControl(g.path("cpu", file), usual) }
 }

@@ -1,0 +1,37 @@
+package sandbox
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A cgroup keeps its peak, its CPU time and the charges for all that it has cached, and an app can read them.
+func TestNoCgroupServesASecondTenant(t *testing.T) {
+	f, err := New(Options{Logger: slog.Default()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, f.Close()) }()
+	var dirs []string
+	for range 3 {
+		box, err := f.Take()
+		require.NoError(t, err)
+		groups := []*cgroup{box.cgroup}
+		for _, pool := range []string{"", "", "commands", "commands"} {
+			cell, err := box.Claim(Tenant{UID: 1, User: "app", ShowLimits: true, Pool: pool, Limits: Limits{MemoryBytes: 1 << 30, Processes: 100}})
+			require.NoError(t, err)
+			groups = append(groups, cell.cgroup)
+			cell.Close()
+		}
+		for _, g := range groups {
+			require.NotContains(t, dirs, g.path("memory", ""))
+			dirs = append(dirs, g.path("memory", ""))
+		}
+		box.Close()
+	}
+	for _, dir := range dirs {
+		require.Eventually(t, func() bool { _, err := os.Stat(dir); return os.IsNotExist(err) }, time.Minute, time.Millisecond, dir)
+	}
+}
