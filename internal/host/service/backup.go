@@ -48,7 +48,7 @@ func (p Programs) BackupStep(step ...string) Service {
 }
 
 // RestoringPostgres describes a new, empty cluster beside the app's, of the same major version.
-// It is kept only after a clean stop, so its commits need not wait.
+// It is kept only after a clean stop, so its commits need not wait, and its new tables need no WAL.
 func (p Programs) RestoringPostgres() Service { return p.loadingPostgres(restoringPort) }
 
 // UpgradingPostgres describes a cluster like a restore's, of another major version. It has TLS, since the app's would not boot on a build without.
@@ -67,7 +67,7 @@ func (p Programs) TrialPostgres(major string) Service {
 
 func (p Programs) loadingPostgres(port int, moreSettings ...string) Service {
 	s := p.postgres("restoring", port, append(slices.Clip(moreSettings),
-		"synchronous_commit=off", "max_wal_size=32MB", "checkpoint_warning=0",
+		"synchronous_commit=off", "wal_level=minimal", "max_wal_size=32MB", "checkpoint_warning=0",
 		"autovacuum=off", "maintenance_work_mem=256MB", "max_locks_per_transaction=1024", "log_min_messages=fatal",
 	))
 	s.Limits.MemoryBytes = 6 << 30 // COPY holds a row, which may be 1 GiB as text, up to five times

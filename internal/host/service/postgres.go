@@ -34,6 +34,7 @@ var databaseURL = fmt.Sprintf("postgresql://%s@127.0.0.1:%d/%s?sslmode=disable",
 var postgresBootScript string
 
 // postgresSettings are given at each boot, so they never depend on the volume's age.
+// wal_level must keep its default: see journal/design/wal-level.md.
 var postgresSettings = []string{
 	"listen_addresses=127.0.0.1",
 	"unix_socket_directories=",
@@ -42,7 +43,6 @@ var postgresSettings = []string{
 
 	// Less to save and rebuild: no replication launcher, no LLVM, no huge pages, and
 	// statistics in the main shared memory instead of files in /dev/shm.
-	"wal_level=minimal",
 	"max_wal_senders=0",
 	"max_logical_replication_workers=0",
 	"jit=off",

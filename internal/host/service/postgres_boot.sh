@@ -53,6 +53,24 @@ add_schema_check() {
 	SQL
 }
 
+# With wal_level=minimal a sequence may have handed out log_cnt more numbers than a recovery brings back.
+# This reads no table, so none of the app's code runs as the superuser. Each commit frees a lock.
+skip_unlogged_numbers() {
+	single "$@" -j app <<-'SQL'
+		SET search_path = pg_catalog, pg_temp;
+
+		SET synchronous_commit = off;
+
+		DO $$ DECLARE s record;
+		BEGIN
+			FOR s IN SELECT seqrelid::regclass AS name, seqincrement FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence = 'p' LOOP
+				EXECUTE format('SELECT setval($1, (last_value + log_cnt * $2)::int8) FROM %s WHERE log_cnt > 0', s.name) USING s.name, s.seqincrement::numeric;
+				COMMIT;
+			END LOOP;
+		END $$;
+	SQL
+}
+
 make_cluster() {
 	initdb --pgdata=new --no-sync --username=postgres --auth=reject \
 		--encoding=UTF8 --locale=C.UTF-8 --wal-segsize=4 >/dev/null
@@ -124,6 +142,17 @@ sync .
 
 # No other server can be running, and a crash may have left this file empty.
 rm -f "$CLUSTER/postmaster.pid"
+
+# The recovery overwrites the control file, so another remembers that this is due.
+control=$(LC_ALL=C pg_controldata "$CLUSTER")
+if echo "$control" | grep -q '^wal_level.* minimal$' && ! echo "$control" | grep -q 'state: *shut down$'; then
+	touch "$CLUSTER/skip_unlogged_numbers"
+	sync .
+fi
+if [ -e "$CLUSTER/skip_unlogged_numbers" ]; then
+	skip_unlogged_numbers "$CLUSTER" "$@"
+	rm "$CLUSTER/skip_unlogged_numbers"
+fi
 
 # A backup asks for this, if the cluster is older than the role. The app can change nothing in template1.
 if [ -e "$CLUSTER/add_backup_role" ]; then
