@@ -2,10 +2,14 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/netip"
+	"slices"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/egress"
+	"tidewell/internal/host/sandbox"
 )
 
 func isOffline(release app.Release) bool { return release.IsOff(app.CallingOut) }
@@ -22,4 +26,39 @@ func (in *Instance) gate(ctx context.Context) error {
 		return fmt.Errorf("%w until `tidewell turn on %s outbound`", egress.ErrOff, in.spec.ID.Name())
 	}
 	return in.spec.Gate(ctx)
+}
+
+var errKeptIn = errors.New("a migration that no release line names reaches only the app's own servers")
+
+// admitOutbound refuses the connections of a command that is kept in. It shares the stack's network with the app, so while
+// it runs a connection must be seen to be another's. One that is closed already can hear no database, and passes if the app runs.
+func (in *Instance) admitOutbound(box *sandbox.Box, from, to netip.AddrPort) error {
+	var kept *process
+	var others []*process
+	in.mu.Lock()
+	for proc := range in.processes {
+		if proc.keptIn != nil {
+			kept = proc
+		} else {
+			others = append(others, proc)
+		}
+	}
+	in.mu.Unlock()
+	if kept == nil {
+		return nil
+	}
+	inode, err := box.SocketFrom(from, to)
+	if inode != 0 && !kept.cell.HoldsSocket(inode) {
+		if slices.ContainsFunc(others, func(p *process) bool { return p.cell.HoldsSocket(inode) }) {
+			return nil
+		}
+		inode, err = box.SocketFrom(from, to)
+	}
+	if err != nil {
+		return fmt.Errorf("find who has made it: %w", err)
+	} else if inode == 0 && slices.ContainsFunc(others, (*process).isOfApp) {
+		return nil
+	}
+	kept.keptIn(to)
+	return errKeptIn
 }

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"bytes"
 	"io"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +30,36 @@ func TestNothingLeavesUntilAReleaseTurnsOutboundTrafficOn(t *testing.T) {
 	require.NoError(t, err)
 	candidate.Promote()
 	require.Equal(t, "echo", s.eval(call))
+}
+
+func TestACommandThatIsKeptInLeavesTheAppItsWayOut(t *testing.T) {
+	t.Parallel()
+	s := newStack(t, newHost(t, Options{}), "testdata/puppet")
+	outside := newWorld(t, s.host)
+	s.spec.NewDatabase = true
+	s.restart()
+	const call = `new Promise((done) => require("net").connect(80, "` + publicAddr + `").on("data", done).on("error", () => done("cut")).write("echo"))`
+	require.Equal(t, "echo", s.eval(call))
+
+	var printed bytes.Buffer
+	stdin, letEnd := io.Pipe()
+	tried, ended := make(chan netip.AddrPort, 1), make(chan error)
+	go func() {
+		_, err := s.Run(s.context(), RunSpec{
+			Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell(`node -e '` + call + `.then(console.log)'; cat`),
+			Stdin: stdin, Stdout: &printed, KeptIn: func(to netip.AddrPort) { tried <- to },
+		})
+		ended <- err
+	}()
+	select {
+	case to := <-tried:
+		require.Equal(t, publicAddr+":80", to.String())
+	case <-s.context().Done():
+		t.Fatal("the command was let out")
+	}
+	require.Equal(t, "echo", s.eval(call))
+	require.NoError(t, letEnd.Close())
+	require.NoError(t, <-ended)
+	require.Equal(t, "cut\n", printed.String())
+	require.Len(t, outside.connections(), 2)
 }

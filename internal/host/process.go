@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type program struct {
 	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
 	yieldsFiles bool
 	isCandidate bool // it is started by a deploy that is not decided
+	// keptIn is RunSpec.KeptIn.
+	keptIn func(tried netip.AddrPort)
 	// terminal is nil but for a command that has one.
 	terminal *Terminal
 }

@@ -46,7 +46,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	defer in.web.endBackOff()
 	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.web.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
 	program.yieldsFiles = in.web.isBehind(spec.Release) && !spec.Release.Overlap
-	program.isCandidate = in.web.folders.isOnTrial(spec.Release)
+	program.isCandidate, program.keptIn = in.web.folders.isOnTrial(spec.Release), spec.KeptIn
 	if program.terminal = spec.Terminal; spec.Terminal != nil && spec.Terminal.Kind != "" && spec.Release.Env["TERM"] == "" {
 		program.Env = append(slices.DeleteFunc(program.Env, func(variable string) bool { return strings.HasPrefix(variable, "TERM=") }), "TERM="+spec.Terminal.Kind)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"time"
 
 	"tidewell/internal/app"
@@ -147,6 +148,8 @@ type RunSpec struct {
 	Argv      []string
 	// Starting, if set, is called once the parts are up, before the command starts.
 	Starting func()
+	// KeptIn, if set, lets the command connect only to the stack's own servers, and is told where else it has tried.
+	KeptIn func(tried netip.AddrPort)
 	// LogAs, if set, sends the output to the app's log, from that source, and to neither stream.
 	LogAs string
 	// Terminal, if set, needs Stdin and Stdout.

@@ -12,7 +12,7 @@ import (
 func TestANewAppIsSetUpByItsManifests(t *testing.T) {
 	t.Parallel()
 	c := startOffline(t, 1)
-	for name, run := range map[string]scenario{"migrates": onlyANewAppBeginsToMigrate, "manifest": appJSONCountsOnce} {
+	for name, run := range map[string]scenario{"migrates": onlyANewAppBeginsToMigrate, "inside": aDetectedMigrationStaysInside, "manifest": appJSONCountsOnce} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(t, c.With(t), name)
@@ -39,6 +39,20 @@ func onlyANewAppBeginsToMigrate(t *testing.T, c *harness.Cluster, name string) {
 	require.Equal(t, "migrate deploy\nmigrate deploy", inData(c, name, "cat calls"))
 }
 
+// aDetectedMigrationStaysInside has a stand-in that calls an address which no node lets out, so only the reason of the refusal tells.
+func aDetectedMigrationStaysInside(t *testing.T, c *harness.Cluster, name string) {
+	folder := harness.Folder(t, map[string]string{
+		"package.json": `{"dependencies": {"prisma": "file:tool"}}`, "server.js": siteSource, "prisma/migrations/migration_lock.toml": `provider = "postgresql"`,
+		"tool/package.json": `{"name": "prisma", "bin": "run"}`,
+		"tool/run":          "#!/usr/bin/env node\nif (process.env.CALLS) require('net').connect(process.env.CALLS, '10.215.0.9').resume()",
+	})
+	require.Contains(t, deployed(t, c, name+"-new", folder, "-e", "CALLS=5432"), "Going on without the migration")
+	require.Contains(t, deployed(t, c, name+"-new", folder), "Not running the migrations")
+	require.Contains(t, c.Refused("deploy", name, folder, "-e", "CALLS=443"), "kept from 10.215.0.9:443", "a report of a failure is no database")
+	c.Deploy(name, folder)
+	require.Contains(t, c.Refused("deploy", name, folder, "-e", "CALLS=5432"), `"release: prisma migrate deploy"`, "the app relies on its migration")
+}
+
 func appJSONCountsOnce(t *testing.T, c *harness.Cluster, name string) {
 	folder := siteFolder(t, map[string]string{
 		"Procfile": "web: node site.js\nrelease: echo release >>/data/calls # a comment",
@@ -46,8 +60,7 @@ func appJSONCountsOnce(t *testing.T, c *harness.Cluster, name string) {
 			"OWNER": {"description": "Who runs it"}, "THEME": "dark", "SIZE": {"value": "9"}, "NODE_ENV": "development", "DATABASE_URL": {}}}`,
 	})
 	require.Contains(t, c.Refused("deploy", name, folder), "-e OWNER=...  Who runs it")
-	require.Contains(t, c.Refused("deploy", name, folder, "-e", "OWNER=other"), "exited with status 1")
-	c.Deploy(name, folder, "-e", "OWNER=me", "-e", "SIZE=1")
+	require.Contains(t, deployed(t, c, name, folder, "-e", "OWNER=me", "-e", "SIZE=1"), "tidewell run "+name+" -- sh -c 'test $OWNER = me && echo seed >>/data/calls'")
 	env := c.Tidewell("env", "list", name)
 	require.Regexp(t, `^KEY=[0-9a-f]{64}\nNODE_ENV=production\nOWNER=me\nSIZE=1\nTHEME=dark$`, env)
 
@@ -56,7 +69,7 @@ func appJSONCountsOnce(t *testing.T, c *harness.Cluster, name string) {
 	_, err := c.API(c.Live()).Deploy(c.Context(), name, client.Change{IsFirst: true, SetEnv: map[string]string{"KEY": "of a deploy that began beside the first"}}, nil)
 	require.ErrorContains(t, err, "another has made the app")
 	require.Equal(t, env, c.Tidewell("env", "list", name))
-	require.Equal(t, "release\nseed\nrelease", inData(c, name, "cat calls"))
+	require.Equal(t, "release\nrelease", inData(c, name, "cat calls"))
 
 	c.Deploy(name+"-without", folder, "--exclude", "/app.json")
 	c.Deploy(name+"-without", folder)

@@ -10,13 +10,15 @@ import (
 // AppJSON is what Heroku's app.json asks for when an app is made. Other tools' files of that name read as empty.
 type AppJSON struct {
 	Env map[string]Variable
-	// PostDeploy is a command for the first deploy.
+	// PostDeploy is a command for a new app, and often only for a review app.
 	PostDeploy string
-	// Addons are the names of services, without their plans.
-	Addons []string
+	Addons     []Addon
 }
 
-// Variable is one of AppJSON.Env.
+// Addon is a service, named without its plan. As, if given, begins the name of its variable.
+type Addon struct{ Service, As string }
+
+// Variable is one of AppJSON.Env. One that IsRequired has no value to fall back on.
 type Variable struct {
 	Description, Value   string
 	IsSecret, IsRequired bool
@@ -41,18 +43,18 @@ func ParseAppJSON(data []byte) (parsed AppJSON, _ error) {
 	addons, _ := field(file, "addons").([]any)
 	for _, addon := range addons {
 		if name, _, _ := strings.Cut(textOf(addon, "plan"), ":"); name != "" {
-			parsed.Addons = append(parsed.Addons, name)
+			parsed.Addons = append(parsed.Addons, Addon{name, textOf(field(addon, "as"), "")})
 		}
 	}
 	env, _ := field(file, "env").(map[string]any)
 	parsed.Env = map[string]Variable{}
 	for name, entry := range env {
-		_, isTable := entry.(map[string]any)
-		hasValue := !isTable || field(entry, "value") != nil
-		parsed.Env[name] = Variable{
-			Description: textOf(field(entry, "description"), ""), Value: textOf(entry, "value"), IsSecret: field(entry, "generator") == "secret",
-			IsRequired: !hasValue && textOf(field(entry, "required"), "") != "false",
+		variable := Variable{Description: textOf(field(entry, "description"), ""), IsSecret: field(entry, "generator") == "secret"}
+		if value := textOf(entry, "value"); strings.TrimSpace(value) != "" {
+			variable.Value = value
 		}
+		variable.IsRequired = variable.Value == "" && textOf(field(entry, "required"), "") != "false"
+		parsed.Env[name] = variable
 	}
 	return parsed, nil
 }

@@ -34,7 +34,7 @@ func readChange(call stackCall) (change client.Change, err error) {
 	if err != nil {
 		return change, badRequest(err)
 	}
-	change.IsFirst = call.URL.Query().Get("first") == "true"
+	change.IsFirst, change.IsDetected = call.URL.Query().Get("first") == "true", call.URL.Query().Get("detected") == "true"
 	change.Began, err = readBegan(call)
 	return change, err
 }
@@ -160,7 +160,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 				next, err := a.nextRelease(call, change, current, out)
 				planned, letGo = next, a.Bundles.Hold(next.Bundle)
 				return next, err
-			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, MarkAfter: a.Archiver != nil, Out: out, Recording: announce})
+			}, verb.DeployOptions{NoStart: change.NoStart, Migrate: change.Code != nil, IsDetected: change.IsDetected, MarkAfter: a.Archiver != nil, Out: out, Recording: announce})
 		}
 		// A claim gives up early, for a held request's sake. A deploy can wait for slow disks.
 		giveUp := time.Now().Add(findTimeout)

@@ -59,6 +59,8 @@ type Change struct {
 	Began time.Time `json:"-"`
 	// IsFirst says that it sets a new app up. It is refused if the app has a release by then.
 	IsFirst bool `json:"-"`
+	// IsDetected says that the app's owner has not written Code.Migrate, which may then connect only to the app's own servers.
+	IsDetected bool `json:"-"`
 
 	// Home names the node that a new app prefers. An app that exists stays where it is.
 	Home string `json:"home,omitempty"`

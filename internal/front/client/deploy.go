@@ -66,6 +66,9 @@ func (c Change) orderQuery() string {
 	if c.IsFirst {
 		query.Set("first", "true")
 	}
+	if c.IsDetected {
+		query.Set("detected", "true")
+	}
 	return strings.TrimSuffix("?"+query.Encode(), "?")
 }
 

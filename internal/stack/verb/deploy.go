@@ -11,7 +11,6 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/host"
-	"tidewell/internal/host/advice"
 	"tidewell/internal/host/service"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/ledger"
@@ -28,6 +27,8 @@ type DeployOptions struct {
 	WakeAfter bool
 	// Migrate runs the release's migration command first, if it has one.
 	Migrate bool
+	// IsDetected says that the app's owner has not written that command.
+	IsDetected bool
 	// MarkAfter has a point follow the release, which an app that stays awake and writes nothing would not get.
 	MarkAfter bool
 	// Out gets the output of the migration and of the new version's boot. It may be nil.
@@ -97,7 +98,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 			v.SetQuota(committed.Limits.DiskBytes)
 		}()
 	}
-	candidate, err := try(ctx, v, current, next, opts)
+	candidate, err := try(ctx, v, current, &next, opts)
 	if err != nil {
 		return app.Release{}, err
 	}
@@ -114,32 +115,38 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 	return next, nil
 }
 
-// try runs the next release's migration, and boots it.
-func try(ctx context.Context, v stack.Visit, current, next app.Release, opts DeployOptions) (stack.Candidate, error) {
+// try runs the next release's migration, and boots it. It takes out a migration that the release goes without.
+func try(ctx context.Context, v stack.Visit, current app.Release, next *app.Release, opts DeployOptions) (stack.Candidate, error) {
 	instance, err := v.InstanceOn(ctx, current)
 	if err != nil {
 		return nil, err
 	}
-	bundleDir, err := v.BundleDir(ctx, next)
+	bundleDir, err := v.BundleDir(ctx, *next)
 	if err != nil {
 		return nil, err
 	}
 	out := v.Gated(ctx, opts.Out)
-	return instance.Replace(ctx, next, bundleDir, out, func() error {
+	return instance.Replace(ctx, *next, bundleDir, out, func() error {
 		if !opts.Migrate || len(next.Migrate) == 0 {
 			return nil
 		}
-		adviser := advice.ForRelease(next)
-		both := adviser.Tee(out)
-		status, err := instance.Run(ctx, host.RunSpec{Release: next, BundleDir: bundleDir, Argv: next.Migrate, Stdout: both, Stderr: both})
-		if err != nil {
-			return fmt.Errorf("run the release command: %w", err)
+		err := migrate(ctx, v, instance, host.RunSpec{Release: *next, BundleDir: bundleDir}, opts.IsDetected, out)
+		if mayGoWithout(err, lastServer(v.State())) {
+			next.Migrate, err = nil, nil
+			tell(out, "Going on without the migration.\n")
 		}
-		if status != 0 {
-			return fmt.Errorf("the release command exited with status %d; the app was not changed%s", status, adviser.AfterError())
-		}
-		return stack.Unavailable(v.Flush(ctx)) // the release must not outlast the files that it needs
+		return err
 	})
+}
+
+// lastServer passes over sites, which may be maintenance pages.
+func lastServer(state ledger.State) app.Release {
+	for _, release := range slices.Backward(state.Releases) {
+		if release.Static == "" {
+			return release
+		}
+	}
+	return app.Release{}
 }
 
 // deferRelease records a release, and retires the current version so that the next request boots it.

@@ -14,13 +14,21 @@ import (
 	"tidewell/internal/app/procfile"
 	"tidewell/internal/front/client"
 	"tidewell/internal/stack/bundle"
+	"tidewell/internal/user/detect"
 )
 
 const appJSON = "app.json"
 
-var builtInAddon = regexp.MustCompile(`^heroku-(postgresql|redis)$`)
+// builtInAddons has the variable of each service that a stack has.
+var builtInAddons = map[string]string{"heroku-postgresql": "DATABASE_URL", "heroku-redis": "REDIS_URL"}
 
-// setUpByAppJSON adds the variables that app.json gives a new app, and returns its command for the first deploy. As on Heroku, an app that exists takes nothing from it.
+// What these match is not even tried with a published value. All other values are shown.
+var (
+	secretName        = regexp.MustCompile(`(?i)passw|secret|token|credential|(^|_)(pass|pwd|pw|pin|salt|auth)(_|$)|(key|keys|pass|phrase)(_|$)`)
+	secretDescription = regexp.MustCompile(`(?i)\b(secret|password|passphrase)`)
+)
+
+// setUpByAppJSON adds the variables that app.json gives a new app, and returns its postdeploy script. As on Heroku, an app that exists takes nothing from it.
 func (v *deployVerb) setUpByAppJSON(ctx context.Context, api *client.Client, p project, change *client.Change) (postDeploy string, _ error) {
 	uploaded, _ := bundle.Without(bundle.DirFS(v.Folder), p.config.Exclude) // the upload meets the same error
 	if _, err := fs.Stat(uploaded, appJSON); v.Folder == "" || err != nil {
@@ -34,48 +42,74 @@ func (v *deployVerb) setUpByAppJSON(ctx context.Context, api *client.Client, p p
 		fmt.Fprintln(os.Stderr, "Not reading", err)
 		return "", nil
 	}
-	if err := takeVariables(manifest.Env, change); err != nil {
-		return "", err
-	}
-	if others := slices.DeleteFunc(manifest.Addons, builtInAddon.MatchString); len(others) > 0 {
-		fmt.Fprintf(os.Stderr, "%s asks for %s, but an app gets only PostgreSQL and Redis: set the variables of any other service yourself.\n", appJSON, printable(strings.Join(others, ", ")))
-	}
-	if manifest.PostDeploy != "" && (v.NoStart || namesOutsideDatabase(*change)) {
-		fmt.Fprintf(os.Stderr, "Not running the postdeploy script of %s, as the app does not start now or has a database elsewhere: use `tidewell run` for it.\n", appJSON)
-		return "", nil
-	}
-	change.IsFirst = change.IsFirst || manifest.PostDeploy != ""
-	return manifest.PostDeploy, nil
+	takeAddons(manifest.Addons, change)
+	return manifest.PostDeploy, takeVariables(manifest.Env, change)
 }
 
-// takeVariables fills in those that nothing else sets, and fails if a required one stays unset.
+// takeAddons gives the stack's own servers the names that the file has for them. Two of one kind cannot share a server, where each may empty the other.
+func takeAddons(addons []procfile.Addon, change *client.Change) {
+	var lacking []string
+	given, counts := overlaid(change.FileEnv, change.SetEnv), map[string]int{}
+	for _, addon := range addons {
+		counts[addon.Service]++
+	}
+	for _, addon := range addons {
+		own, name := builtInAddons[addon.Service], strings.ToUpper(addon.As)+"_URL"
+		reference := map[string]string{name: "${" + own + "}"}
+		switch _, isGiven := given[name]; {
+		case own == "":
+			lacking = append(lacking, addon.Service)
+		case addon.As == "" || name == own || isGiven:
+		case counts[addon.Service] > 1 || slices.Contains(platformVariables, name) || (client.Change{FileEnv: reference}).Check() != nil:
+			lacking = append(lacking, addon.Service+" as "+name)
+		default:
+			fmt.Fprintf(os.Stderr, "Setting %s=%s, as %s names its %s so.\n", name, reference[name], appJSON, addon.Service)
+			change.FileEnv, change.Refer = overlaid(change.FileEnv, reference), append(change.Refer, name)
+		}
+	}
+	if len(lacking) > 0 {
+		fmt.Fprintf(os.Stderr, "%s asks for %s, but an app gets only one PostgreSQL and one Redis: set the variables of any other service yourself.\n", appJSON, printable(strings.Join(lacking, ", ")))
+	}
+}
+
+// takeVariables fills in those that nothing else sets, and fails if a required one stays unset, or a secret would be a sample.
 func takeVariables(wanted map[string]procfile.Variable, change *client.Change) error {
 	given, taken, secrets, missing := overlaid(change.FileEnv, change.SetEnv), map[string]string{}, map[string]string{}, ""
+	ask := func(name, why string) {
+		missing += strings.TrimRight(fmt.Sprintf("\n  -e %s=...  %.200s", name, strings.Join(strings.Fields(why), " ")), " ")
+	}
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
-		_, isGiven := given[name]
+		_, isTyped := change.SetEnv[name]
+		_, isInFile := change.FileEnv[name]
 		switch variable := wanted[name]; {
 		case slices.Contains(platformVariables, name):
 		case variable.IsSecret && given[name] == "":
 			secret := make([]byte, 32)
 			_, _ = rand.Read(secret) // it never fails
 			secrets[name] = fmt.Sprintf("%x", secret)
-		case isGiven:
+		case isTyped || strings.TrimSpace(given[name]) != "":
 		case variable.IsRequired:
-			missing += strings.TrimRight(fmt.Sprintf("\n  -e %s=...  %.200s", name, strings.Join(strings.Fields(variable.Description), " ")), " ")
-		case variable.Value != "":
+			ask(name, variable.Description)
+		case variable.Value != "" && (secretName.MatchString(name) || secretDescription.MatchString(variable.Description)):
+			ask(name, fmt.Sprintf("Its sample, %.40q, is known to all who can read the file. %s", variable.Value, variable.Description))
+		case variable.Value != "" && !isInFile:
 			taken[name] = variable.Value
 		}
 	}
 	off := turnOffDevelopment(taken, nil, appJSON)
 	for _, name := range takeDebugFlags(taken, nil) {
-		missing += fmt.Sprintf("\n  -e %s=...  It would be on, which can show visitors the app's secrets", name)
+		ask(name, "It would be on, which can show visitors the app's secrets")
 	}
 	if missing != "" {
-		return fmt.Errorf("%s requires these variables. Give each a value, which may be empty, or do without that file by --exclude /%[1]s:%s", appJSON, missing)
+		return fmt.Errorf("%s requires these variables. Give each a value, which may be empty, or do without that file by --exclude /%[1]s:%s", appJSON, printable(missing))
 	} else if err := (client.Change{FileEnv: taken, SetEnv: secrets}).Check(); err != nil {
 		return fmt.Errorf("%s: %w, or do without that file by --exclude /%[1]s", appJSON, err)
-	} else if all := overlaid(taken, secrets); len(all) > 0 {
-		fmt.Fprintf(os.Stderr, "Setting %s as %s says.\n", strings.Join(slices.Sorted(maps.Keys(all)), ", "), appJSON)
+	}
+	for _, name := range slices.Sorted(maps.Keys(taken)) {
+		fmt.Fprintf(os.Stderr, "Setting %s=%q, the sample in %s: give -e %[1]s=... for a value of your own.\n", name, taken[name], appJSON)
+	}
+	if len(secrets) > 0 {
+		fmt.Fprintf(os.Stderr, "Setting %s to a random value, as %s says.\n", strings.Join(slices.Sorted(maps.Keys(secrets)), ", "), appJSON)
 	}
 	change.FileEnv = overlaid(overlaid(off, taken), change.FileEnv)
 	change.SetEnv = overlaid(secrets, change.SetEnv) // which no blank in a file replaces
@@ -83,19 +117,13 @@ func takeVariables(wanted map[string]procfile.Variable, change *client.Change) e
 	return nil
 }
 
-// addPostDeploy has the first release's migration run the script, so that it runs once, and its failure leaves no app.
-// It follows a release line, as on Heroku. It precedes a detected one, which it was not written to meet.
-func addPostDeploy(script string, p project, code *client.Code) {
-	if script == "" || code.Static != "" {
+// namePostDeploy leaves the script to the app's owner: a push to Heroku does not run it either, and it often fills a database with samples.
+func namePostDeploy(script, name string, isDeployed bool) {
+	if script == "" {
+		return
+	} else if !isDeployed {
+		fmt.Fprintf(os.Stderr, "The postdeploy script of %s is not run. If the app cannot boot without it, put it in a Procfile's release line: %s\n", appJSON, printable(script))
 		return
 	}
-	fmt.Fprintf(os.Stderr, "This first deploy runs the postdeploy script of %s, unless you give --exclude /%[1]s: %s\n", appJSON, printable(script))
-	lines := []string{script}
-	if len(code.Migrate) > 0 {
-		lines = append(lines, code.Migrate[len(code.Migrate)-1])
-	}
-	if p.commands.Release != "" {
-		slices.Reverse(lines)
-	}
-	code.Migrate = append(client.Shell(`for line; do /bin/sh -c "$line" || exit; done`), append([]string{"sh"}, lines...)...)
+	fmt.Fprintf(os.Stderr, "Not running the postdeploy script of %s, as it may be meant for review apps. To run it: tidewell run %s -- sh -c %s\n", appJSON, name, printable(detect.Quoted(script)))
 }

@@ -91,9 +91,10 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	addPostDeploy(postDeploy, project, change.Code)
 	change.Home, change.Began = v.Node, began
-	return adviseOnTmp(release(ctx, api, v.App.Name, change))
+	err = release(ctx, api, v.App.Name, change)
+	namePostDeploy(postDeploy, v.App.Name, err == nil)
+	return adviseOnTmp(err)
 }
 
 // adviseOnTmp says what to do when a node of an earlier release refuses Code.SeedsTmp. Such a node names only the field.

@@ -40,6 +40,8 @@ func leaveOutIgnored(ctx context.Context, found *detect.App, folder string, excl
 		isAbove := func(name string) bool { return app.Within(site, name) || app.Within(placeIn(folder, site), name) }
 		if !slices.ContainsFunc(ignored, isAbove) { // a folder that is ignored whole is a builder's output
 			published = reachedFrom(folder, site, published)
+		} else if slices.Contains(found.Outputs(), site) {
+			found.Exclude = append(found.Exclude, builtEarlier(before, site)...)
 		}
 	}
 	if len(published) == 0 {
@@ -61,6 +63,17 @@ func leaveOutIgnored(ctx context.Context, found *detect.App, folder string, excl
 		fmt.Fprintf(os.Stderr, "Leaving out what git ignores (%d in all): %q. A line such as !/%s in .tidewellignore publishes one.\n", len(lost), lost[:min(len(lost), 10)], lost[0])
 	}
 	return nil
+}
+
+// builtEarlier returns patterns for what an ignored output folder has besides pages, which may have been put there for the builder to fill in.
+func builtEarlier(files fs.FS, output string) (patterns []string) {
+	_ = fs.WalkDir(files, output, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !detect.IsPage(name) {
+			patterns = append(patterns, exactly(name))
+		}
+		return nil // the upload meets the same error
+	})
+	return patterns
 }
 
 // placeIn returns where within folder a name leads, which is no local path if it leads elsewhere.

@@ -101,11 +101,11 @@ func nodeHasRequirements(f *folder, _ Given) string {
 	if f.first("requirements.txt") == "" || f.first("uv.lock", "poetry.lock", "Pipfile.lock") != "" {
 		return ""
 	}
-	command := "python3 -c " + quoted(hasRequirements)
+	command := "python3 -c " + Quoted(hasRequirements)
 	for line := range strings.Lines(f.scan("requirements.txt")) {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.Join(strings.Fields(line), ""); matches(`^\w[\w.-]*(,?(==|>=|<)\d+(\.\d+)*)*$`, line) {
-			command += " " + quoted(line)
+			command += " " + Quoted(line)
 		} else if line != "" {
 			return ""
 		}

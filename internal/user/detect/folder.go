@@ -98,8 +98,8 @@ func find(pattern, text string) string {
 
 func matches(pattern, text string) bool { return regexp.MustCompile(pattern).MatchString(text) }
 
-// quoted returns text as one word for the shell.
-func quoted(text string) string {
+// Quoted returns text as one word for the shell.
+func Quoted(text string) string {
 	if matches(`^[\w./:@=+-]+$`, text) {
 		return text
 	}

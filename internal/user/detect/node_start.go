@@ -36,23 +36,33 @@ func (p packageJSON) isForDevelopment(script string) bool {
 // siteBuilder is a tool whose build makes a site.
 type siteBuilder struct {
 	uses, name, kind string
-	publish          []string
+	// command matches the beginning of the one that builds.
+	command string
+	publish []string
+	// keepsFiles says that it does not empty its folder first.
+	keepsFiles bool
 }
 
 // siteBuilders has frameworks before the tools that they are made with.
 var siteBuilders = []siteBuilder{
-	{"@sveltejs/adapter-static", "SvelteKit", app.StaticPages, []string{"build"}},
-	{"astro", "Astro", app.StaticPages, []string{"dist"}},
-	{"gatsby", "Gatsby", app.StaticPages, []string{"public"}},
-	{"@docusaurus/core", "Docusaurus", app.StaticPages, []string{"build"}},
-	{"vitepress", "VitePress", app.StaticPages, []string{".vitepress/dist", "docs/.vitepress/dist"}},
-	{"@11ty/eleventy", "Eleventy", app.StaticPages, []string{"_site", "dist", "public"}},
-	{"react-scripts", "Create React App", app.StaticApp, []string{"build"}},
-	{"@angular/core", "Angular", app.StaticApp, []string{"dist/*/browser", "dist/browser", "dist/*", "dist"}},
-	{"@vue/cli-service", "Vue", app.StaticApp, []string{"dist"}},
-	{"vite", "Vite", app.StaticApp, []string{"dist", "build"}},
-	{"parcel", "Parcel", app.StaticApp, []string{"dist"}},
-	{"webpack", "webpack", app.StaticApp, []string{"dist", "build", "public"}},
+	{"@sveltejs/adapter-static", "SvelteKit", app.StaticPages, `(vite|svelte-kit) build`, []string{"build"}, false},
+	{"astro", "Astro", app.StaticPages, `astro build`, []string{"dist"}, false},
+	{"gatsby", "Gatsby", app.StaticPages, `gatsby build`, []string{"public"}, true},
+	{"@docusaurus/core", "Docusaurus", app.StaticPages, `docusaurus build`, []string{"build"}, false},
+	{"vitepress", "VitePress", app.StaticPages, `vitepress build`, []string{".vitepress/dist", "docs/.vitepress/dist"}, false},
+	{"@11ty/eleventy", "Eleventy", app.StaticPages, `(@11ty/)?eleventy`, []string{"_site", "dist", "public"}, true},
+	{"react-scripts", "Create React App", app.StaticApp, `(react-scripts|craco|react-app-rewired)( --\S+)* build`, []string{"build"}, false},
+	{"@angular/core", "Angular", app.StaticApp, `ng build`, []string{"dist/*/browser", "dist/browser", "dist/*", "dist"}, false},
+	{"@vue/cli-service", "Vue", app.StaticApp, `vue-cli-service build`, []string{"dist"}, false},
+	{"vite", "Vite", app.StaticApp, `vite build`, []string{"dist", "build"}, false},
+	{"parcel", "Parcel", app.StaticApp, `parcel build`, []string{"dist"}, true},
+	{"webpack", "webpack", app.StaticApp, `webpack(-cli)?`, []string{"dist", "build", "public"}, true},
+}
+
+var jekyll = siteBuilder{name: "Jekyll", kind: app.StaticPages, command: `jekyll build`, publish: []string{"_site"}}
+
+func (a *App) builtBy(b siteBuilder) {
+	a.Summary, a.Static, a.Plan.Publish, a.builder = "a static site by "+b.name+", on "+a.Summary, b.kind, b.publish, b
 }
 
 // startNode fills in Web or Static, if it can tell.
@@ -66,14 +76,12 @@ func startNode(f *folder, p packageJSON, given Given, found *App, manager string
 	}
 	builds, builder := p.buildScript() != "", slices.IndexFunc(siteBuilders, func(b siteBuilder) bool { return p.uses(b.uses) })
 	framework := func(name, web string) { found.Summary, found.Web = name+" on "+found.Summary, web }
-	site := func(b siteBuilder) {
-		found.Summary, found.Static, found.Plan.Publish = "a static site by "+b.name+", on "+found.Summary, b.kind, b.publish
-	}
+	site := found.builtBy
 	switch line := p.script(script); {
 	case p.uses("next") && matches(`output:\s*["']export`, f.code(f.first("next.config.js", "next.config.mjs", "next.config.ts", "next.config.mts"))):
-		site(siteBuilder{name: "Next.js", kind: app.StaticPages, publish: []string{"out"}})
+		site(siteBuilder{name: "Next.js", kind: app.StaticPages, command: `next build`, publish: []string{"out"}})
 	case p.uses("nuxt") && matches(`nux[ti] generate`, p.script("build")):
-		site(siteBuilder{name: "Nuxt", kind: app.StaticPages, publish: []string{".output/public", "dist"}})
+		site(siteBuilder{name: "Nuxt", kind: app.StaticPages, command: `nux[ti] generate`, publish: []string{".output/public", "dist"}})
 		if matches(`\bssr:\s*false`, f.code(f.glob("nuxt.config.*[jt]s")...)) {
 			found.Static = app.StaticApp
 		}
@@ -106,13 +114,15 @@ func startNode(f *folder, p packageJSON, given Given, found *App, manager string
 		isServer := p.script("start") == "" && (entry == "server.js" && !given.IsSite || entry != "" && given.IsServer)
 		switch isBuiltSite := builds && builder >= 0; {
 		case isBuiltSite && !isServer:
-			if site(siteBuilders[builder]); isDeclared && !given.IsSite {
+			if site(siteBuilders[builder]); given.Static != "" {
+				return
+			} else if isDeclared && !given.IsSite {
 				f.err = cmp.Or(f.err, f.siteOrServer(entry+" may be a server or a part of the site", found.Plan.Publish[0]))
 			} else if given.IsServer && sideBySide.MatchString(p.script("start")) {
 				f.err = cmp.Or(f.err, f.siteOrServer("the start script may run a server beside one for development", found.Plan.Publish[0]))
 			}
 		case entry != "" && (isServer || f.siteFolder() == "" || !given.IsSite && (isDeclared || f.siteFolder() != ".")):
-			if found.Web = "node " + quoted(entry); usesPnP {
+			if found.Web = "node " + Quoted(entry); usesPnP {
 				found.Web = "yarn " + found.Web
 			}
 		}
@@ -139,7 +149,7 @@ func followStaticAdapter(f *folder, found *App) {
 	}
 	if found.Static = app.StaticApp; fallback != "index.html" {
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: fallbackTitle,
-			Command: "cd " + quoted(pages) + " && for page in " + app.FallbackPage + " index.html; do test -e $page || cp " + quoted(fallback) + " $page; done"})
+			Command: "cd " + Quoted(pages) + " && for page in " + app.FallbackPage + " index.html; do test -e $page || cp " + Quoted(fallback) + " $page; done"})
 	}
 }
 

@@ -21,10 +21,15 @@ var (
 
 // CheckGuessedSite refuses a site that nobody has named, unless all that it would publish are pages, styles, images and fonts.
 func (a App) CheckGuessedSite(dir string, exclude []string) error {
+	f := &folder{FS: bundle.DirFS(dir), dir: dir, exclude: exclude}
+	for _, output := range a.Outputs() {
+		if other := f.firstPublished(output, func(name string) bool { return !IsPage(name) }); other != "" {
+			return f.siteOrServer(fmt.Sprintf("%s would keep %q in the site, unless you give --exclude /%s", a.builder.name, other, output), output)
+		}
+	}
 	if !a.isGuessed {
 		return nil
 	}
-	f := &folder{FS: bundle.DirFS(dir), dir: dir, exclude: exclude}
 	other := f.firstPublished(a.Site, func(name string) bool {
 		behind, err := filepath.EvalSymlinks(filepath.Join(dir, name))
 		return !pageName.MatchString(name) || err == nil && !pageName.MatchString(behind)

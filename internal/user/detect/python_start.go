@@ -43,15 +43,15 @@ func startPython(f *folder, found *App, given Given) {
 	} else if script := f.first("main.py", "app.py", "server.py"); script != "" {
 		found.Web = "python " + script
 	} else if scripts := slices.Collect(maps.Keys(readPyproject(f).Project.Scripts)); len(scripts) == 1 && f.first("package.json", "go.mod") == "" {
-		found.Web = quoted(scripts[0])
+		found.Web = Quoted(scripts[0])
 	}
 }
 
 func planDjango(f *folder, found *App, manage string, given Given) (server pythonServer) {
-	dir, run := path.Dir(manage), "python "+quoted(manage)
+	dir, run := path.Dir(manage), "python "+Quoted(manage)
 	settings := f.code(f.glob(path.Join(dir, "*/settings*.py"), path.Join(dir, "*/settings/*.py"))...)
 	if module := cmp.Or(find(`WSGI_APPLICATION\s*=\s*["']([\w.]+)\.application`, settings), moduleOf(dir, f.glob(path.Join(dir, "*/wsgi.py"))...)); module != "" {
-		server = wsgi("--chdir " + quoted(dir) + " " + quoted(module))
+		server = wsgi("--chdir " + Quoted(dir) + " " + Quoted(module))
 		server.framework = "Django"
 		if given.Web == "" {
 			run = f.settingsOfServer(path.Join(dir, strings.ReplaceAll(module, ".", "/")+".py"), manage) + run
@@ -65,7 +65,7 @@ func planDjango(f *folder, found *App, manage string, given Given) (server pytho
 	}
 	if matches(`DATABASE_URL|dj_database_url|env\.db`, settings) {
 		if found.Release = run + " migrate --noinput"; strings.Contains(settings, "backends.sqlite3") {
-			found.Release = run + " shell -c " + quoted(migrateUnlessSQLite)
+			found.Release = run + " shell -c " + Quoted(migrateUnlessSQLite)
 		}
 	}
 	return server
@@ -107,7 +107,7 @@ func findPythonApp(f *folder) pythonServer {
 		if factory != "" && !slices.Contains(usual, file) {
 			break
 		}
-		source, module := f.code(file), quoted(moduleOf(".", file))
+		source, module := f.code(file), Quoted(moduleOf(".", file))
 		if object := f.madeBy(asyncMakers, file); object != "" && factory == "" {
 			return asgi(f.completed(file, object))
 		} else if object := f.madeBy(`Flask|Bottle`, file); object != "" && factory == "" {
@@ -117,7 +117,7 @@ func findPythonApp(f *folder) pythonServer {
 		} else if matches(`(?m)^def create_app\(`, source) && strings.Contains(source, "Flask(") {
 			factory = cmp.Or(factory, file)
 		} else if factory == "" && matches(`(?m)^import streamlit`, source) {
-			return pythonServer{"Streamlit", "streamlit", "run " + quoted(file) + " --server.port $PORT --server.headless true"}
+			return pythonServer{"Streamlit", "streamlit", "run " + Quoted(file) + " --server.port $PORT --server.headless true"}
 		}
 	}
 	if factory == "" {
@@ -128,7 +128,7 @@ func findPythonApp(f *folder) pythonServer {
 			f.fail(file, fmt.Errorf(`it gives create_app settings, which the server may need too: create a Procfile with a line such as "web: gunicorn %s"`, wsgi("MODULE:app").arguments))
 		}
 	}
-	return wsgi(quoted(moduleOf(".", factory) + ":create_app()"))
+	return wsgi(Quoted(moduleOf(".", factory) + ":create_app()"))
 }
 
 // madeBy returns the file's variable that is set by a call of one of the makers, or "". Of several it takes the one that Flask would.
@@ -166,7 +166,7 @@ func (f *folder) completed(file, object string) string {
 			return name + ":" + object
 		}
 	}
-	return quoted(module) + ":" + object
+	return Quoted(module) + ":" + object
 }
 
 // runAtImport cuts a module down to what importing it runs.

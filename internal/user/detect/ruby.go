@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"strings"
 
-	"tidewell/internal/app"
 	"tidewell/internal/build/plan"
 )
 
@@ -65,7 +64,7 @@ func planRuby(f *folder, _ Given) App {
 	case f.first("config.ru") != "":
 		found.Web = "bundle exec rackup -o 0.0.0.0 -p $PORT"
 	case has("jekyll|github-pages"):
-		found.Summary, found.Static, found.Plan.Publish = "a static site by Jekyll, on "+found.Summary, app.StaticPages, []string{"_site"}
+		found.builtBy(jekyll)
 		found.Plan.Steps = append(found.Plan.Steps, plan.Step{Title: buildTitle, Command: "JEKYLL_ENV=production bundle exec jekyll build"})
 	case has("sinatra") && f.first("app.rb", "server.rb", "main.rb", "web.rb") != "":
 		found.Web = "bundle exec ruby " + f.first("app.rb", "server.rb", "main.rb", "web.rb") + " -p $PORT"

@@ -76,7 +76,7 @@ func (f *folder) siteFolder() string {
 func (a *App) RemoveOnceBuilt(names []string) {
 	command := "rm -f --"
 	for _, name := range names {
-		command += " " + quoted(name)
+		command += " " + Quoted(name)
 	}
 	if len(names) > 0 {
 		a.Plan.Steps = append(a.Plan.Steps, plan.Step{Title: "Leave out", Command: command})
