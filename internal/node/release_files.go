@@ -20,18 +20,39 @@ const (
 	poolAfter = 2 * time.Second
 )
 
-// fetchBundle waits for room on a short disk that the stack can do without. A wake here would fetch the files itself.
-func (n *node) fetchBundle(id app.ID, release app.Release) {
+func (n *node) fetchBundles(ctx context.Context, id app.ID) {
+	state, _ := n.stacks.Peek(id) // a damaged replica arrives anew
+	for _, release := range state.AllReleases() {
+		n.fetchBundle(ctx, id, release)
+	}
+}
+
+func (n *node) isShortOfDisk() bool {
+	return room.IsShort(0, n.cluster.DiskFree(n.cluster.Peers.Self()))
+}
+
+// fetchOnceRoomy makes up for the fetches that were put off.
+func (n *node) fetchOnceRoomy() {
 	const roomLook = 10 * time.Second
-	for self := n.cluster.Peers.Self(); room.IsShort(0, n.cluster.DiskFree(self)) && n.stacks.IsOutvoted(id, self); {
-		if !wait.For(n.ctx, roomLook) || n.stacks.IsGone(id) {
-			return
+	for wait.For(n.ctx, wait.Beat(roomLook)) {
+		for id := range n.putOff.Range {
+			if n.isShortOfDisk() {
+				break
+			}
+			n.putOff.Delete(id)
+			n.fetchBundles(n.ctx, id.(app.ID))
 		}
 	}
-	if _, err := n.bundles.Ensure(n.ctx, release.Bundle, n.stacks.Replicas(id)); err != nil && n.ctx.Err() == nil {
+}
+
+// fetchBundle is put off on a short disk that the stack can do without. A wake here would fetch the files itself.
+func (n *node) fetchBundle(ctx context.Context, id app.ID, release app.Release) {
+	if n.isShortOfDisk() && n.stacks.IsOutvoted(id, n.cluster.Peers.Self()) {
+		n.putOff.Store(id, nil)
+	} else if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil && n.ctx.Err() == nil {
 		n.logger.Warn("release files are not here yet", "stack", id, "version", release.Version, "error", err)
 	} else if err == nil && release.Static != "" {
-		_, _ = n.bundles.Listing(n.ctx, release.Bundle) // ahead of the first request, which tries again
+		_, _ = n.bundles.Listing(ctx, release.Bundle) // ahead of the first request, which tries again
 	}
 }
 
@@ -105,7 +126,7 @@ func (n *node) tryToMend(id app.ID, release app.Release, maxAge time.Duration) e
 	return err
 }
 
-// checkBundles finds the damage that stops no boot, and pools what is not yet. It leaves to the next sweep what it has no time for.
+// checkBundles finds the damage that stops no boot, and pools what is not yet. It leaves to its next round what it has no time for.
 func (n *node) checkBundles() {
 	began := time.Now()
 	for _, id := range n.stacks.Held() {

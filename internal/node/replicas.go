@@ -24,7 +24,7 @@ type replicaHooks struct {
 func (h replicaHooks) Released(id app.ID, release app.Release) {
 	h.node.schedules.Set(id, release)
 	go func() {
-		h.node.fetchBundle(id, release)
+		h.node.fetchBundle(h.node.ctx, id, release)
 		h.node.poolSoon(id)
 	}()
 	go h.node.watchExpiry(id)
@@ -43,13 +43,21 @@ func (n *node) replicaAdded(id app.ID) {
 	if state.Origin.ExpiresUnix != 0 {
 		go n.watchExpiry(id)
 	}
-	for _, release := range state.AllReleases() {
-		n.fetchBundle(id, release)
+}
+
+// checkReplica is a chore.
+func (n *node) checkReplica(_ context.Context, id app.ID) {
+	n.replicaAdded(id)
+	if err := n.cluster.Groups.Verify(directory.GroupID(id)); err != nil && n.ctx.Err() == nil {
+		n.logger.Warn("replica could not be checked", "stack", id, "error", err)
 	}
+	n.tend(id)
+	n.cluster.Reweigh(id) // one that stays awake grows unseen
 }
 
 func (n *node) replicaArrived(id app.ID) {
 	n.replicaAdded(id)
+	n.fetchBundles(n.ctx, id)
 	n.poolSoon(id)
 }
 

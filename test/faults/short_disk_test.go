@@ -195,3 +195,26 @@ func TestAHomeThatACheckpointFillsIsLeft(t *testing.T) {
 	require.NotEqual(t, short, a.owner())
 	require.Equal(t, "1000000", c.SQL("shop", "select count(*) from bulk"))
 }
+
+func TestAShortDiskIsSwept(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Faults: true, Env: []string{"TIDEWELL_AT_MOST_GRACE=8s", "TIDEWELL_AT_MOST_SWEEP=200ms"}})
+	short := c.Nodes[1]
+	changeDisk(t, c, short, "-t", "tmpfs", "-o", "size=1g", "tmpfs")
+	for _, name := range []string{"shop", "gone"} {
+		c.Deploy(name, harness.Folder(t, map[string]string{"Procfile": "web: true", name: "1"}), "--no-start")
+	}
+	has := func(name string) bool {
+		copies, _ := filepath.Glob(filepath.Join(short.Dir, "releases", "v1", "*", "*", name))
+		return len(copies) > 0
+	}
+	c.Eventually("the files have arrived", func() bool { return has("gone") })
+	leaveFree(t, short.Dir, 200<<20)
+	awaitShort(c, "shop", short.Name)
+	c.Tidewell("destroy", "gone", "--yes")
+	c.Eventually("the unused files are removed", func() bool { return !has("gone") })
+
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true", "later": "1"}), "--no-start")
+	removeFillers(t, short)
+	c.Eventually("the files that were put off arrive", func() bool { return has("later") })
+}

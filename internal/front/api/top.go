@@ -125,7 +125,7 @@ func (a *API) serveTop(ctx context.Context, _ peer.ID, q topQuery) ([]ranked, er
 	a.ranking.Lock()
 	defer a.ranking.Unlock()
 	ids, now := a.Stacks.Held(), time.Now()
-	shares := make([][]ranked, (runtime.GOMAXPROCS(0)+1)/2)
+	shares := make([][]ranked, (runtime.NumCPU()+1)/2)
 	var readers sync.WaitGroup
 	for i := range shares {
 		readers.Go(func() {

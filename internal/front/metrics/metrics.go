@@ -5,6 +5,7 @@ package metrics
 import (
 	"cmp"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -103,6 +104,17 @@ func (m *Metrics) Watch(c *cluster.Cluster, stacks *stack.Manager) {
 		stats := c.Peers.Stats()
 		return float64(stats.MessagesSent + stats.CallsSent)
 	})
+}
+
+// WatchChore adds the age of a chore's last round. The result is to be called at the end of each.
+func (m *Metrics) WatchChore(name string) (finished func()) {
+	var last atomic.Pointer[time.Time]
+	finished = func() { last.Store(new(time.Now())) }
+	finished()
+	m.define.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "chore_age_seconds", Help: "Time since a chore of this node last finished a round, or since the node's start.", ConstLabels: prometheus.Labels{"chore": name},
+	}, func() float64 { return time.Since(*last.Load()).Seconds() })
+	return finished
 }
 
 // WatchArchive adds the archive's lag.
