@@ -128,6 +128,13 @@ func (v Visit) SealForGood(ctx context.Context) error {
 	if err := s.Tenure().Confirm(confirming); err != nil { // so that an owner which is cut off leaves no record to commit later
 		return fmt.Errorf("nothing was deleted: %w", err)
 	}
+	if HeedsSuspension(ctx) {
+		s.suspending.Lock()
+		defer s.suspending.Unlock()
+		if s.State().Suspended != 0 {
+			return ErrSuspended
+		}
+	}
 	if err := s.Tenure().Commit(ledger.Record{Kind: ledger.KindSeal, Seal: ledger.Seal{Destroyed: true}, Usage: s.UsageSoFar()}); err != nil {
 		return fmt.Errorf("the destruction may or may not have been recorded, and if the app answers again it was not: %w", err)
 	}

@@ -39,6 +39,8 @@ type session struct {
 	outcome error                   // nil if it has sealed; set before done is closed
 	done    chan struct{}           // closed once nothing of the session is left
 
+	suspending sync.Mutex // keeps a suspension from coming between a look at the state and the last seal
+
 	firing   sync.Mutex
 	wakes    sessionWakes
 	answered atomic.Bool                   // a pass is done

@@ -42,6 +42,9 @@ func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visi
 	})
 	if err == nil && v.user == nil {
 		err = &Elsewhere{answer.Node}
+	} else if err == nil && HeedsSuspension(ctx) && v.State().Suspended != 0 {
+		v.LeaveAsFound(ctx)
+		return Visit{}, ErrSuspended
 	}
 	return v, err
 }

@@ -15,7 +15,7 @@ Only the choices were built, so the other ways have no measurements.
 | A node that pauses, and hands a book on after that was summed | A book is taken only while its stack has the name, and summed only afterwards. The name is read between the entry's read and its conditional write | A list of the summed IDs is the unbounded thing again |
 | Reading | The closed books, the open ones, and the closed ones again. If a sum came between, it starts over | With one look, an app that goes meanwhile is counted twice or not at all |
 | An app that does not answer | No bill at all | A script would send the low one |
-| Full disks | The operator's destroy goes on without, and the node's log has the months | A destroy is how full disks are emptied |
+| Full disks | The operator's destroy deletes first, and [closes the book in the room that it has made](../bugs/fixed/short-disk-drops-bills.md) | A destroy is how full disks are emptied |
 
 **What the first plan missed.** `State.Usage` is final at the seal, but not whole: a site's requests wait up to 45 s in each replica's memory, so a site that lived for 40 s would have been free. A destroy now has the replicas commit those first.
 A failed first deploy is deleted by another path, and has run the customer's code for as long as that took to fail. It is billed too, but goes on if the account cannot take it, since the name must be free for the next try.

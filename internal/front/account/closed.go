@@ -39,6 +39,11 @@ type ClosedBooks struct {
 	Summed  int        `cbor:"3,keyasint,omitempty"`
 }
 
+// ShardOfBooks returns the shard that has an account's closed books.
+func ShardOfBooks(id app.AccountID) directory.Shard {
+	return directory.ShardOfKey(closedKeyPrefix + string(id))
+}
+
 // ClosedBooks returns an account's.
 func (s Store) ClosedBooks(ctx context.Context, id app.AccountID) (ClosedBooks, error) {
 	books, _, err := s.readClosed(ctx, id)

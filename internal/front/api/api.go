@@ -173,6 +173,7 @@ func (a *API) servePeers() {
 	peer.Handle(a.peers, summariesCall, a.serveSummaries)
 	peer.Handle(a.peers, prepareRebootCall, a.servePrepareReboot)
 	peer.Handle(a.peers, undoCreateCall, a.serveUndoCreate)
+	peer.Handle(a.peers, standingCall, a.serveStanding)
 	peer.Handle(a.peers, bookCall, a.serveBook)
 	peer.Handle(a.peers, topCall, a.serveTop)
 	peer.Handle(a.peers, wakesCall, a.serveWakes)

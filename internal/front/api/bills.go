@@ -14,7 +14,6 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/failpoint"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/client"
 	"tidewell/internal/peer"
@@ -51,47 +50,6 @@ func (a *API) bookOf(ctx context.Context, entry directory.App) (book openBook, o
 		}
 	}
 	return book, false
-}
-
-// closeBook comes before any replica is deleted. Only to empty a full disk may the operator do without it, and the node's log then has the figures.
-func (a *API) closeBook(ctx context.Context, id app.ID, last stack.Usage, limited bool) error {
-	if id.Account() == "" || failpoint.Removed(failpoint.Book) {
-		return nil
-	}
-	failpoint.Hit("destroy.sealed")
-	ctx, cancel := outlastingClient(ctx)
-	defer cancel()
-	err := a.accounts().CloseBook(ctx, id, last.Book, last.Applied)
-	if failpoint.Hit("destroy.billed"); err == nil {
-		return nil
-	} else if limited || !a.isAnyDiskShort() {
-		return failure(http.StatusServiceUnavailable, "the app is not deleted until its account has its usage, so repeat `tidewell destroy`: %v", err)
-	}
-	a.logUnbilled(id, last.Book, err)
-	return nil
-}
-
-func (a *API) isAnyDiskShort() bool {
-	for _, node := range a.Cluster.Members.All() {
-		if node.Short {
-			return true
-		}
-	}
-	return a.Stacks.Pace.DiskIsFull()
-}
-
-func (a *API) logUnbilled(id app.ID, book usage.Book, cause error) {
-	a.Logger.Error("an account lacks the usage of its destroyed app", "stack", id, "months", book.Periods(usage.Window{}, usage.Month), "error", cause)
-}
-
-// closeLostBook takes what any copy that is left has.
-func (a *API) closeLostBook(r *http.Request, entry directory.App) error {
-	if entry.ID.Account() != "" {
-		if book, ok := a.bookOf(r.Context(), entry); ok {
-			return a.closeBook(r.Context(), entry.ID, book.Usage, callerOf(r).limited)
-		}
-	}
-	return nil
 }
 
 // booksOf reads the open books between two looks at the closed ones. A stack that is destroyed meanwhile is then in both, or in the second.

@@ -128,7 +128,7 @@ func (a *API) appToBuild(r *http.Request) (entry directory.App, releases []app.R
 		return entry, nil, err
 	} else if err != nil {
 		return entry, nil, err
-	} else if err := cmp.Or(checkOwner(named.ID, by.account()), a.refuseSuspendedAnywhere(r, named.App)); err != nil {
+	} else if err := cmp.Or(checkOwner(named.ID, by.account()), a.refuseSuspendedAnywhere(r, named)); err != nil {
 		return entry, nil, err
 	}
 	ask, answer := r.Clone(r.Context()), heldAnswer{header: http.Header{}}

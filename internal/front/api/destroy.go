@@ -52,22 +52,28 @@ func (a *API) isDeleted(r *http.Request, entry directory.App) bool {
 
 func (a *API) destroy(w http.ResponseWriter, call stackCall) error {
 	if call.deleted {
-		return Answer(w, struct{}{}, a.abandonApp(call.Context(), call.id))
+		return Answer(w, struct{}{}, a.abandonApp(call.Context(), call.id, nil))
 	}
-	return Answer(w, struct{}{}, a.destroyApp(call.Context(), call.id, call.limited))
+	return Answer(w, struct{}{}, a.destroyApp(call.Context(), call.id, !call.limited))
 }
 
 // destroyApp deletes the data before it frees the name, so that a failure leaves an
-// app that the user can still see and destroy again.
-func (a *API) destroyApp(ctx context.Context, id app.ID, limited bool) error {
-	if err := a.keepCeiling(ctx, id); err != nil && limited { // the operator must be able to empty full disks
+// app that the user can still see and destroy again. Only the operator's order goes on beside full disks, to empty them.
+func (a *API) destroyApp(ctx context.Context, id app.ID, byOperator bool) error {
+	if err := a.keepCeiling(ctx, id); err != nil && !byOperator {
 		return err
 	}
 	var heir verb.Heir
+	var owed *stack.Usage
 	if id.Account() != "" {
-		heir = func(last stack.Usage) error { return a.closeBook(ctx, id, last, limited) }
+		heir = func(last stack.Usage) (err error) {
+			owed, err = a.closeBookOrOwe(ctx, id, last, byOperator)
+			return err
+		}
 	}
 	if err := verb.Destroy(ctx, a.Stacks, id, heir); err != nil {
+		return err
+	} else if err := a.closeOwedBook(ctx, id, owed); err != nil {
 		return err
 	}
 	failpoint.Hit("destroy.deleted")
@@ -85,20 +91,24 @@ func (a *API) abandon(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(a.refuseSuspendedAnywhere(r, home.App), a.checkLost(r.Context(), home.App, callerOf(r))); err != nil {
-		return err
-	} else if err := a.closeLostBook(r, home.App); err != nil {
+	if err := cmp.Or(a.checkLost(r.Context(), home.App, callerOf(r)), a.refuseSuspendedLost(r, home.App)); err != nil {
 		return err
 	}
-	return Answer(w, struct{}{}, a.abandonApp(r.Context(), home.ID))
+	owed, err := a.closeLostBook(r, home.App)
+	if err != nil {
+		return err
+	}
+	return Answer(w, struct{}{}, a.abandonApp(r.Context(), home.ID, owed))
 }
 
-func (a *API) abandonApp(ctx context.Context, id app.ID) error {
-	ctx, cancel := outlastingClient(ctx)
-	defer cancel()
+func (a *API) abandonApp(ctx context.Context, id app.ID, owed *stack.Usage) error {
 	if err := a.Cluster.Directory.Abandon(id); err != nil {
 		return fmt.Errorf("give up %s: %w", id.Name(), err)
+	} else if err := a.closeOwedBook(ctx, id, owed); err != nil {
+		return err
 	}
+	ctx, cancel := outlastingClient(ctx)
+	defer cancel()
 	return a.giveUpNames(ctx, id)
 }
 

@@ -85,7 +85,7 @@ func (a *API) readDomainCall(r *http.Request) (app.ID, string, error) {
 	if err != nil {
 		return "", "", err
 	}
-	return home.ID, host, a.refuseSuspendedAnywhere(r, home.App)
+	return home.ID, host, a.refuseSuspendedAnywhere(r, home)
 }
 
 func (a *API) addDomain(w http.ResponseWriter, r *http.Request) error {

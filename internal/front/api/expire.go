@@ -7,6 +7,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
+	"tidewell/internal/front/account"
 	"tidewell/internal/stack"
 	"tidewell/internal/wait"
 )
@@ -28,17 +29,17 @@ func (a *API) WatchExpiry(id app.ID) {
 		defer a.expiring.Delete(id)
 		ctx, due := a.Cluster.Context(), time.Unix(state.Origin.ExpiresUnix, 0)
 		for pause := firstExpiryPause; wait.For(ctx, min(max(time.Until(due), pause), longestExpiryPause)); {
-			now, err := a.Stacks.Peek(id)
+			hint, err := a.Stacks.Peek(id)
 			if errors.Is(err, stack.ErrUnknown) {
 				if err = a.finishExpiry(ctx, id); err == nil {
 					return
 				}
-			} else if time.Now().Before(due) || now.Suspended != 0 {
+			} else if time.Now().Before(due) || hint.Suspended != 0 {
 				continue
 			} else {
 				err = a.expire(ctx, id, due)
 			}
-			if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
+			if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved && !errors.Is(err, stack.ErrSuspended) {
 				a.Logger.Warn("an expired fork was not destroyed", "stack", id, "error", err)
 			}
 			pause = min(2*pause, longestExpiryPause)
@@ -53,7 +54,14 @@ func (a *API) expire(ctx context.Context, id app.ID, due time.Time) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
 	defer cancel()
-	return a.destroyApp(ctx, id, false)
+	if id.Account() != "" { // the account's order may not have reached the fork
+		if owner, err := a.accounts().Get(ctx, id.Account()); err != nil && !errors.Is(err, account.ErrUnknown) {
+			return err
+		} else if owner.Suspended {
+			return stack.ErrSuspended
+		}
+	}
+	return a.destroyApp(stack.UnlessSuspended(ctx), id, false)
 }
 
 // finishExpiry frees the names of a fork whose data is deleted, in case its home did not get that far.

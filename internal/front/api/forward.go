@@ -74,7 +74,7 @@ type homeHandler func(http.ResponseWriter, stackCall) error
 func (a *API) handleAtHome(pattern string, needs token.Action, prepare func(*stackCall) error, serve homeHandler) {
 	handler := func(w http.ResponseWriter, call stackCall) error {
 		failpoint.Hit("api.at-home")
-		if err := a.refuseSuspendedAtHome(call, needs); err != nil {
+		if err := a.heedSuspension(&call, needs); err != nil {
 			return err
 		}
 		err := serve(w, call)

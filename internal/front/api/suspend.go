@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,10 +20,13 @@ import (
 	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
+	"tidewell/internal/peer"
+	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 )
 
 const (
+	standingCall = "api.standing"
 	// followParameter has the call leave the app's own suspension as it is.
 	followParameter   = "follow_account"
 	suspensionsAtOnce = 8
@@ -147,19 +151,68 @@ func refuseSuspended(id app.ID, orders app.Suspension) error {
 	return failure(http.StatusForbidden, "%s is suspended, and only the operator can resume it", id.Name())
 }
 
-// refuseSuspendedAtHome keeps a limited token from getting round a suspension, as by destroying the app and deploying it again.
-func (a *API) refuseSuspendedAtHome(call stackCall, needs token.Action) error {
+// heedSuspension keeps a limited token from getting round a suspension, as by destroying the app and deploying it again.
+// This replica's word only spares a claim: it is the call's visit that decides.
+func (a *API) heedSuspension(call *stackCall, needs token.Action) error {
 	if !call.limited || needs == token.View || needs == token.Inspect {
 		return nil
 	}
-	state, _ := a.Stacks.Peek(call.id) // the handler meets its error
-	return refuseSuspended(call.id, state.Suspended)
+	call.Request = call.WithContext(stack.UnlessSuspended(call.Context()))
+	hint, _ := a.Stacks.Peek(call.id) // the handler meets its error
+	return refuseSuspended(call.id, hint.Suspended)
 }
 
-// refuseSuspendedAnywhere is that for a call which does not go to the app's home.
-func (a *API) refuseSuspendedAnywhere(r *http.Request, entry directory.App) error {
+func (a *API) serveStanding(ctx context.Context, _ peer.ID, id app.ID) (app.Standing, error) {
+	state, err := a.Stacks.Confirmed(ctx, id)
+	return state.Standing(), err
+}
+
+// confirmedStanding asks the app's home, which answers for a quorum.
+func (a *API) confirmedStanding(ctx context.Context, named *route.Home) (app.Standing, error) {
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	home, _, err := a.Router.Locate(ctx, named, stack.Ask{})
+	switch {
+	case err != nil:
+		return app.Standing{}, err
+	case home.ID != named.ID:
+		return app.Standing{}, fmt.Errorf("%w: %s was destroyed meanwhile", route.ErrNoApp, named.ID.Name())
+	case a.Cluster.Members.LevelOf(home.Node) < format.Eight:
+		return a.standingOn(ctx, home.Node, home.ID)
+	}
+	orders, err := peer.Call[app.Standing](ctx, a.peers, home.Node, standingCall, home.ID)
+	return orders, stack.Unavailable(err)
+}
+
+// standingOn returns what one node knows, which is nothing if it has no replica.
+func (a *API) standingOn(ctx context.Context, node peer.ID, id app.ID) (app.Standing, error) {
+	ctx, cancel := context.WithTimeout(ctx, summariesTimeout)
+	defer cancel()
+	held, err := peer.Call[map[app.ID]summary](ctx, a.peers, node, summariesCall, []app.ID{id})
+	return app.Standing{Suspension: held[id].Suspended, AccountOrder: held[id].AccountOrder}, stack.Unavailable(err)
+}
+
+// refuseSuspendedAnywhere is heedSuspension for a call which does not go to the app's home.
+func (a *API) refuseSuspendedAnywhere(r *http.Request, named *route.Home) error {
 	if !callerOf(r).limited {
 		return nil
 	}
-	return refuseSuspended(entry.ID, a.summaries(r.Context(), []directory.App{entry})[entry.ID].Suspended)
+	orders, err := a.confirmedStanding(r.Context(), named)
+	return cmp.Or(err, refuseSuspended(named.ID, orders.Suspension))
+}
+
+// refuseSuspendedLost is that for an app with no quorum. Each node that may still have a copy must answer.
+func (a *API) refuseSuspendedLost(r *http.Request, entry directory.App) error {
+	if !callerOf(r).limited {
+		return nil
+	}
+	for _, node := range slices.DeleteFunc(slices.Clone(entry.Replicas), a.Cluster.Members.Removed) {
+		orders, err := a.standingOn(r.Context(), node, entry.ID)
+		if err != nil {
+			return failure(http.StatusConflict, "%s is not lost while the node %s may return: the operator can remove it, or destroy the app", entry.ID.Name(), a.Cluster.Members.Name(node))
+		} else if orders.Suspension != 0 {
+			return refuseSuspended(entry.ID, orders.Suspension)
+		}
+	}
+	return nil
 }

@@ -24,7 +24,7 @@ func (a *API) undoCreate(ctx context.Context, id app.ID) {
 	defer cancel()
 	destroyed, err := verb.DestroyIfNeverDeployed(ctx, a.Stacks, id, func(last stack.Usage) error {
 		if len(last.Book.Rows) > 0 {
-			if err := a.closeBook(ctx, id, last, true); err != nil { // the name must be free for the next try, and a role that deploys cannot destroy
+			if err := a.closeBook(ctx, id, last); err != nil { // the name must be free for the next try, and a role that deploys cannot destroy
 				a.logUnbilled(id, last.Book, err)
 			}
 		}

@@ -30,7 +30,8 @@ func Destroy(ctx context.Context, m *stack.Manager, id app.ID, heir Heir) error 
 	}
 	before, _ := m.Peek(id) // Visit meets its error
 	v, err := m.Visit(ctx, id, stack.ToDestroy)
-	if err == nil {
+	entered := err == nil
+	if entered {
 		before.State = v.State()
 		err = v.SealForGood(ctx)
 		v.Leave()
@@ -38,10 +39,12 @@ func Destroy(ctx context.Context, m *stack.Manager, id app.ID, heir Heir) error 
 	_, elsewhere := errors.AsType[*stack.Elsewhere](err)
 	switch {
 	case err == nil, errors.Is(err, stack.ErrDestroyed):
-	case elsewhere, errors.Is(err, stack.ErrUnknown), ctx.Err() != nil:
+	case elsewhere, errors.Is(err, stack.ErrUnknown), errors.Is(err, stack.ErrSuspended), ctx.Err() != nil:
 		return err
 	case errors.Is(err, ledger.ErrFenced):
 		return &stack.Elsewhere{}
+	case !entered && stack.HeedsSuspension(ctx): // only a claim shows that this replica has missed no suspension
+		return stack.Unavailable(err)
 	default:
 		return destroyUnsealed(ctx, m, id, before.Revision, heir, err)
 	}
