@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -92,4 +93,15 @@ func copyWhileStopped(t *testing.T, c *harness.Cluster, from, to string) {
 	require.NoError(t, os.RemoveAll(to))
 	require.NoError(t, os.CopyFS(to, os.DirFS(from)))
 	c.Restart(c.Nodes[0])
+}
+
+func TestAnEarlierPointOfASuspendedAppComesBackSuspended(t *testing.T) {
+	t.Parallel()
+	c, _ := startArchiving(t, harness.Options{Nodes: 1})
+	archiveWord(c, "monday")
+	monday := c.Status("shop").Archive.Point
+	c.Tidewell("suspend", "shop")
+	c.Eventually("the suspension is archived", func() bool { return c.Status("shop").Archive.Point > monday })
+	c.Tidewell("restore-cluster", "--app", "shop", "--as", "earlier", "--point", fmt.Sprint(monday))
+	requireSuspended(t, c, "earlier")
 }

@@ -58,12 +58,12 @@ func (a *API) createForDeploy(call *stackCall) error {
 	}
 	call.account = callerOf(call.Request).account()
 	call.unproven = !a.hasUploaded(callerOf(call.Request), change.Code.Bundle)
-	return a.createInTurn(call, func(ctx context.Context) ([]peer.ID, error) {
+	return a.createInTurn(call, a.forOwner(call.account, func(ctx context.Context) ([]peer.ID, error) {
 		if change.Home != "" {
 			return a.Cluster.Placement.PickAt(ctx, change.Home)
 		}
 		return a.Cluster.Placement.Pick(ctx)
-	})
+	}))
 }
 
 // createInTurn is createIfNew behind the queue. All of that is safe to repeat, so it

@@ -68,6 +68,7 @@ type API struct {
 	orders                                            orders
 	expiring                                          sync.Map // the IDs that WatchExpiry watches
 	suspensions                                       turns    // by stack, so that the last to record has read its account last
+	newTokens                                         turns    // by account
 	lastRoster                                        atomic.Pointer[keptRoster]
 	ranking                                           sync.Mutex // see serveTop
 	// public takes clients' requests, and forwarded those from other nodes.

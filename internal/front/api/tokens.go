@@ -32,7 +32,8 @@ func (a *API) createToken(w http.ResponseWriter, r *http.Request) error {
 			return failure(http.StatusConflict, "%s belongs to an account: give --account %s and a --role", name, owner.Name())
 		}
 	}
-	return a.answerWithToken(w, r, grant)
+	secret, err := a.tokens().Create(r.Context(), grant)
+	return answerWithToken(w, secret, err)
 }
 
 func (a *API) createAccountToken(w http.ResponseWriter, r *http.Request) error {
@@ -58,18 +59,20 @@ func (a *API) createAccountToken(w http.ResponseWriter, r *http.Request) error {
 	} else if !own.IsZero() && grant.Expires.After(own) {
 		return failure(http.StatusForbidden, "the token would outlast the one that makes it, which expires at %s", own.UTC().Format(time.RFC3339))
 	}
-	if others, err := a.tokens().ListOf(r.Context(), owner.ID, nil); err != nil {
+	done, err := a.newTokens.await(r.Context(), caller{token: string(owner.ID)}, 1)
+	if err != nil {
 		return err
-	} else if len(others) >= tokensPerAccount {
-		return failure(http.StatusForbidden, "an account can have %d tokens: revoke one first", tokensPerAccount)
 	}
-	return a.answerWithToken(w, r, grant)
+	defer done()
+	secret, err := a.tokens().CreateWithin(r.Context(), grant, tokensPerAccount)
+	return answerWithToken(w, secret, err)
 }
 
-func (a *API) answerWithToken(w http.ResponseWriter, r *http.Request, grant token.Grant) error {
-	secret, err := a.tokens().Create(r.Context(), grant)
+func answerWithToken(w http.ResponseWriter, secret string, err error) error {
 	if errors.Is(err, token.ErrExists) {
 		return failure(http.StatusConflict, "%v", err)
+	} else if errors.Is(err, token.ErrTooMany) {
+		return failure(http.StatusForbidden, "an account can have %d tokens: revoke one first", tokensPerAccount)
 	}
 	return Answer(w, secret, err)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/mholt/acmez/v3/acme"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/wait"
 )
@@ -52,6 +53,8 @@ type attempt struct {
 	Host    string  `cbor:"1,keyasint"`
 	Unix    int64   `cbor:"2,keyasint"`
 	Outcome outcome `cbor:"3,keyasint,omitempty"`
+	// App is empty if an earlier release has stored the attempt.
+	App app.ID `cbor:"4,keyasint,omitempty"`
 }
 
 // age is the same for one that a wrong clock has dated ahead, so that it too goes in the end.
@@ -62,7 +65,7 @@ func (a attempt) isAwaited() bool { return a.Outcome == underWay && a.age() < at
 // budget keeps each app's recent attempts in the directory, so that all nodes share them.
 type budget struct {
 	directory entries
-	appAt     func(ctx context.Context, host string) (name string, _ error)
+	appAt     func(ctx context.Context, host string) (app.ID, error)
 }
 
 type eventHandler = func(ctx context.Context, event string, data map[string]any) error
@@ -181,12 +184,19 @@ func (b *budget) settle(ctx context.Context, host string, result outcome) error 
 	}))
 }
 
+// editApp drops the attempts of the name's earlier apps. The key is the name's, so that destroyed apps leave no more of them.
 func (b *budget) editApp(ctx context.Context, host string, change func([]attempt) ([]attempt, error)) error {
-	name, err := b.appAt(ctx, host)
+	id, err := b.appAt(ctx, host)
 	if err != nil {
 		return err
 	}
-	return b.edit(ctx, budgetPrefix+name, change)
+	return b.edit(ctx, budgetPrefix+id.Name(), func(attempts []attempt) ([]attempt, error) {
+		attempts, err := change(slices.DeleteFunc(attempts, func(a attempt) bool { return a.App != "" && a.App != id }))
+		for i := range attempts {
+			attempts[i].App = id
+		}
+		return attempts, err
+	})
 }
 
 // read returns the recent attempts under a key.

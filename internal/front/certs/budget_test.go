@@ -8,13 +8,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewell/internal/app"
+
 	"github.com/mholt/acmez/v3/acme"
 	"github.com/stretchr/testify/require"
 )
 
 func withBudget(t *testing.T, test func(b *budget, try func(host string, result outcome) error)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &budget{directory: &dyingDirectory{values: map[string][]byte{}}, appAt: func(_ context.Context, host string) (string, error) { return host[:1], nil }}
+		b := &budget{directory: &dyingDirectory{values: map[string][]byte{}}, appAt: func(_ context.Context, host string) (app.ID, error) { return app.ID(host[:1] + ".1"), nil }}
 		test(b, func(host string, result outcome) error {
 			if err := b.spend(t.Context(), host, false); err != nil || result == underWay {
 				return err
@@ -98,4 +100,15 @@ func TestAnOutageOfTheIssuerIsNotHeldAgainstTheCluster(t *testing.T) {
 			require.ErrorIs(t, try("a0.test", succeeded), c.want)
 		})
 	}
+}
+
+func TestANamesNextAppHasABudgetOfItsOwn(t *testing.T) {
+	withBudget(t, func(b *budget, try func(string, outcome) error) {
+		for i := range maxFailuresPerApp {
+			require.NoError(t, try(fmt.Sprint("a", i), failed))
+		}
+		require.ErrorIs(t, try("a.test", succeeded), errBudgetSpent)
+		b.appAt = func(context.Context, string) (app.ID, error) { return "a.2", nil }
+		require.NoError(t, try("a.test", succeeded))
+	})
 }

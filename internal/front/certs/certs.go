@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/idna"
 	"golang.org/x/sync/singleflight"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 )
 
@@ -130,7 +131,15 @@ func (s *Source) StartACME(dir *directory.Directory, httpPort, httpsPort int, ap
 		},
 		renew: func(ctx context.Context, host string) error { return s.magic.RenewCertSync(ctx, host, false) },
 	}
-	s.magic.OnEvent = ahead.after(s.ctx, (&budget{directory: dir, appAt: appAt}).after(store.beforeOrder(s.issuer)))
+	stackAt := func(ctx context.Context, host string) (app.ID, error) {
+		name, err := appAt(ctx, host)
+		if err != nil {
+			return "", err
+		}
+		entry, err := dir.Lookup(ctx, name)
+		return entry.ID, err
+	}
+	s.magic.OnEvent = ahead.after(s.ctx, (&budget{directory: dir, appAt: stackAt}).after(store.beforeOrder(s.issuer)))
 	go ahead.run(s.ctx, dir.Tend)
 	s.hint = (&hints{directory: dir, cache: s.cache, issuer: s.issuer.IssuerKey()}).read
 	s.fetch = s.magic.GetCertificateWithContext

@@ -32,6 +32,7 @@ const (
 var (
 	ErrExists  = errors.New("a token of that name exists: revoke it first, or choose another name")
 	ErrUnknown = errors.New("no such token")
+	ErrTooMany = errors.New("the account has all the tokens that it can have")
 	ErrExpired = errors.New("the token has expired")
 )
 

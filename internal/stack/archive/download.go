@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -44,6 +45,28 @@ func (l Lineage) chainTo(ctx context.Context, id app.ID, last link) (chain []lin
 	return chain, err
 }
 
+// lastStanding returns that of the stack's newest link that is whole, since a suspension is not a part of a point.
+func (l Lineage) lastStanding(ctx context.Context, id app.ID, chosen link) (app.Standing, error) {
+	objects, err := l.objectsOf(ctx, id)
+	if err != nil {
+		return app.Standing{}, err
+	}
+	for _, o := range objects {
+		if !o.isLink() || o.Point <= chosen.place.Point {
+			continue
+		} else if later, err := l.readLink(ctx, id, o.place); err == nil {
+			return later.standing(), nil
+		} else if !isLost(err) && !errors.Is(err, bucket.ErrCold) {
+			return app.Standing{}, err
+		}
+	}
+	return chosen.standing(), nil
+}
+
+func (l link) standing() app.Standing {
+	return app.Standing{Suspension: l.Suspended, AccountOrder: l.AccountOrder}
+}
+
 // Copy is a stack's point, on this node.
 type Copy struct {
 	Point    ledger.Point
@@ -63,6 +86,10 @@ func (l Lineage) Fetch(ctx context.Context, id app.ID, number uint64, bundles *b
 	if err != nil {
 		return err
 	}
+	standing, err := l.lastStanding(ctx, id, newest)
+	if err != nil {
+		return err
+	}
 	defer bundles.Hold(newest.Release.Bundle)()
 	if _, err := bundles.Import(newest.Release.Bundle, func(digest string, take func(io.Reader) error) error {
 		return l.Bucket.Read(ctx, l.filesPath(digest), take)
@@ -74,7 +101,7 @@ func (l Lineage) Fetch(ctx context.Context, id app.ID, number uint64, bundles *b
 		return err
 	}
 	defer bundles.Discard(dir)
-	fetched := Copy{Release: newest.Release, Standing: app.Standing{Suspension: newest.Suspended, AccountOrder: newest.AccountOrder}, Volumes: map[app.Part]*volume.Store{}}
+	fetched := Copy{Release: newest.Release, Standing: standing, Volumes: map[app.Part]*volume.Store{}}
 	for _, part := range ledger.PointParts {
 		if fetched.Volumes[part], err = volume.Open(filepath.Join(dir, string(part)), volume.Options{Pace: bundles.Pace}); err != nil {
 			return err
