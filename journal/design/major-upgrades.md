@@ -21,7 +21,7 @@ None but the chosen one was built, so the verdicts come from reading.
 ## What it adds to a restore
 
 - **A trial while the app serves,** on the node's own disk, as for a backup. So what would fail costs no stop. It about doubles the time.
-- **No silent change.** A restore names what it skips, and goes on. An upgrade refuses, unless it is given `--accept-changes`. It also compares the rows of materialized views, and looks for columns of transaction numbers, since [a load says nothing of those](../runs/breaking-pool-and-head-start.md).
+- **No silent change.** A restore names what it skips, and goes on. An upgrade refuses, unless it is given `--accept-changes`. It also [compares definitions and rows](../bugs/fixed/upgrade-changes-values.md), since a load says nothing of what it computes anew, and [carries transaction numbers on](../bugs/fixed/upgrade-repeats-transaction-numbers.md).
 - **The new version's `pg_dump`.** The old one does not quote a column named `system_user`, which version 16 reserves.
 - **`ANALYZE`,** so that the first queries have statistics.
 - **Each replica is asked** whether it has the version, at the start and before the commit. Asking all nodes would be 3,000 calls for each of 400,000 apps. So a later repair can still choose a node that lacks it. The stack then fails there with the package's name, and loses nothing.

@@ -114,6 +114,8 @@ func TestAnUpgradeLosesNoWrite(t *testing.T) {
 	require.Error(t, refusal())
 	require.Equal(t, old, clusterOf(c, a.name))
 
+	c.SQL(a.name, `CREATE TABLE outbox (made int)`)
+	c.SQL(a.name, `DO $$ BEGIN FOR i IN 1..1000 LOOP SET LOCAL synchronous_commit = off; INSERT INTO outbox VALUES (txid_current()); COMMIT; END LOOP; END $$`)
 	ended := make(chan error, 1)
 	go func() { ended <- c.Command(upgrade...).Run() }()
 	for len(ended) == 0 {
@@ -123,6 +125,7 @@ func TestAnUpgradeLosesNoWrite(t *testing.T) {
 	require.NotEqual(t, old, clusterOf(c, a.name))
 	require.Positive(t, a.read(home).Cache)
 	require.Equal(t, "7MB|0", c.SQL(a.name, "SELECT current_setting('work_mem'), count(*) FROM late"))
+	require.Equal(t, "t", c.SQL(a.name, "SELECT txid_current()::int > max(made) FROM outbox"), "transaction numbers go on")
 }
 
 func TestAnUpgradeRefusesWhatADumpWouldChangeWithoutAWord(t *testing.T) {
@@ -133,12 +136,21 @@ func TestAnUpgradeRefusesWhatADumpWouldChangeWithoutAWord(t *testing.T) {
 	c.SQL(a.name, `CREATE TABLE sales AS SELECT 6 AS v; CREATE MATERIALIZED VIEW "year's end" AS TABLE sales; UPDATE sales SET v = 7;
 		CREATE MATERIALIZED VIEW fresh AS TABLE sales; CREATE MATERIALIZED VIEW unfilled AS TABLE sales WITH NO DATA;
 		CREATE EXTENSION citext; CREATE TABLE queue AS SELECT 1; ALTER EXTENSION citext ADD TABLE queue;
-		CREATE TABLE outbox (made xid8, old bigint DEFAULT txid_current());
+		CREATE TABLE mail (id int); CREATE TABLE letter (sender text) INHERITS (mail); ALTER TABLE mail ADD recipient text;
+		CREATE TABLE page (words tsvector); ALTER DATABASE app CONNECTION LIMIT 50; COMMENT ON DATABASE app IS 'the shop';
+		CREATE FUNCTION server() RETURNS int8 IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN system_identifier FROM pg_control_system(); END';
+		CREATE TABLE stamped (same int GENERATED ALWAYS AS (1) STORED, other int8 GENERATED ALWAYS AS (server()) STORED); INSERT INTO stamped DEFAULT VALUES;
+		CREATE FUNCTION fussy(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN 1 / (current_query() !~* '^(select pg_temp.refusal_of|analyze)')::int; END $$;
+		CREATE INDEX ON sales (fussy(v));
 		GRANT SELECT (v) ON sales TO PUBLIC; ALTER DEFAULT PRIVILEGES REVOKE DELETE ON TABLES FROM app`)
 	refusal := c.Refused("db", "upgrade", a.name, "--to", "99")
-	for _, change := range []string{`view public."year's end" is refreshed`, "lacks public.queue", "public.outbox.made", "public.outbox.old", "as on sales", "DEFAULT PRIVILEGES"} {
+	for _, change := range []string{
+		`view public."year's end" is refreshed`, "lacks public.queue", "as on sales", "DEFAULT PRIVILEGES",
+		"columns of public.letter would change from (..., sender text, recipient text) to (..., recipient text, sender text)", "public.stamped.other is computed again",
+		"public.page.words", "connection limit would change", "comment would be lost", "would fail on public.sales",
+	} {
 		require.Contains(t, refusal, change)
 	}
-	require.NotRegexp(t, "public.(fresh|unfilled)|app stops", refusal)
+	require.NotRegexp(t, "public.(fresh|unfilled|mail|stamped.same)|app stops", refusal)
 	require.Equal(t, "6|1", c.SQL(a.name, `SELECT * FROM "year's end", queue`))
 }

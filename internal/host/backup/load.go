@@ -77,6 +77,8 @@ type Source struct {
 	KeepTimes func(archive io.Reader, unpack func(io.Reader) error) error
 	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
 	CheckSize func() error
+	// CheckRoom is CheckSize for what would be added.
+	CheckRoom func(_ app.Part, addedBytes int64) error
 	// BeforeSwap, if set, keeps the old data once the app has stopped.
 	BeforeSwap func(context.Context) error
 }
@@ -224,8 +226,8 @@ type loading struct {
 	settings []pgdump.Setting
 	notes    io.Writer
 	prepare  func(*pgdump.Loader) error
-	// notesDifferences has the result compared with the app's present database.
-	notesDifferences bool
+	// finish, unless nil, is given the port of the filled cluster.
+	finish func(_ context.Context, port string) error
 }
 
 // fillCluster loads a dump into a new cluster.

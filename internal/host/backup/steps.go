@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/guest"
@@ -31,6 +32,15 @@ func (k *Keeper) askStep(ctx context.Context, volume app.Part, step ...string) (
 	var answer guest.Head
 	err := k.step(ctx, volume, nil, &answer, step...)
 	return answer.String(), err
+}
+
+// askNumber is askStep for a step that prints one.
+func (k *Keeper) askNumber(ctx context.Context, volume app.Part, step ...string) (int64, error) {
+	text, err := k.askStep(ctx, volume, step...)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(text, 10, 64)
 }
 
 // feedStep runs a step on the app's volume, and reads its input to the end even if the step does not.

@@ -54,8 +54,9 @@ func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump)
 		return err
 	}
 	defer endTurn()
-	err = k.dumpInto(ctx, dump, "", about.SearchPaths, func(ctx context.Context, input *bufio.Reader, prepare func(*pgdump.Loader) error) error {
-		return k.tryDump(ctx, major, loading{dump: input, settings: ofRole(about.RoleSettings), notes: io.Discard, prepare: prepare})
+	err = k.dumpInto(ctx, dump, "", about.SearchPaths, func(ctx context.Context, l loading, _ *dumpHead) error {
+		l.settings, l.notes = ofRole(about.RoleSettings), io.Discard
+		return k.tryDump(ctx, major, l)
 	})
 	if refusal, ok := errors.AsType[loadRefusal](err); ok {
 		return fmt.Errorf("%w: %w", ErrWouldNotRestore, refusal.error)
@@ -76,9 +77,16 @@ func (k *Keeper) awaitTrialTurn(ctx context.Context) (end func(), _ error) {
 // loadRefusal is why a whole dump did not load.
 type loadRefusal struct{ error }
 
-// dumpInto has load read a dump as it is made. prepare tells the loader what its definitions must compare with, and to add to paths.
+// dumpHead describes the snapshot of a dump. Only one for another major version has an inventory.
+type dumpHead struct {
+	Comparisons map[string]string
+	Inventory   []item
+}
+
+// dumpInto has load read a dump as it is made. Its prepare fills in the head, and tells the loader
+// what its definitions must compare with, and to add to paths.
 func (k *Keeper) dumpInto(ctx context.Context, dump io.Writer, forMajor string, paths map[string]string,
-	load func(_ context.Context, _ *bufio.Reader, prepare func(*pgdump.Loader) error) error,
+	load func(context.Context, loading, *dumpHead) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -87,15 +95,15 @@ func (k *Keeper) dumpInto(ctx context.Context, dump io.Writer, forMajor string, 
 	tried := make(chan error, 1)
 	go func() {
 		input := bufio.NewReaderSize(copied, dumpBufferBytes)
-		tried <- load(ctx, input, func(loader *pgdump.Loader) error {
+		var head dumpHead
+		tried <- load(ctx, loading{dump: input, prepare: func(loader *pgdump.Loader) error {
 			if _, err := input.Peek(1); err != nil { // the head comes before it
 				return err
 			}
-			var comparisons map[string]string
-			err := json.Unmarshal(output.head, &comparisons)
-			loader.Expect(comparisons, paths)
+			err := json.Unmarshal(output.head, &head)
+			loader.Expect(head.Comparisons, paths)
 			return err
-		})
+		}}, &head)
 		_, _ = io.Copy(io.Discard, copied)
 	}()
 	err := k.runDump(ctx, output, forMajor)
@@ -126,7 +134,7 @@ func (d *headedDump) Write(p []byte) (int, error) {
 		d.head = append(d.head, p[:taken]...)
 	}
 	if len(d.head) > maxHeadBytes {
-		return 0, fmt.Errorf("the list of definitions that use the app's own operators is over %d MiB", maxHeadBytes>>20)
+		return 0, fmt.Errorf("the list of the database's definitions is over %d MiB", maxHeadBytes>>20)
 	} else if taken == len(p) {
 		return taken, nil
 	}
@@ -166,10 +174,10 @@ func (k *Keeper) fillAndCheck(ctx context.Context, server Server, l loading) err
 		return err
 	}
 	port := strconv.Itoa(server.Service().Port)
-	if err := k.step(ctx, "", nil, nil, "check_generated", port); err != nil || !l.notesDifferences {
+	if err := k.step(ctx, "", nil, nil, "check_generated", port); err != nil || l.finish == nil {
 		return err
 	}
-	return k.step(ctx, "", nil, l.notes, "note_differences", port)
+	return l.finish(ctx, port)
 }
 
 // trial loads a dump into a cell, once attach has given that a folder for it.

@@ -31,13 +31,16 @@ var backupSteps string
 //go:embed catalog_versions.sql
 var catalogVersions string
 
+//go:embed inventory.sql
+var inventory string
+
 // BackupStep describes one step of backup_steps.sh, given by its name and arguments.
 func (p Programs) BackupStep(step ...string) Service {
 	env := baseEnv()
 	env["PATH"], env["LC_ALL"], env["STAGING"] = p.PostgresBin+":"+SystemPath, "C.UTF-8", path.Join(sandbox.DataDir, StagingFolder)
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
 	env["PGSSLMODE"], env["PGGSSENCMODE"] = "disable", "disable"
-	env["CATALOG_VERSIONS"], env["COMPARISONS"] = catalogVersions, pgdump.ListComparisons
+	env["CATALOG_VERSIONS"], env["COMPARISONS"], env["INVENTORY"] = catalogVersions, pgdump.ListComparisons, inventory
 	return Service{
 		User:   "app",
 		Limits: sandbox.Limits{MemoryBytes: 4 << 30, Processes: 64}, // pg_dump holds a whole row, as text, twice

@@ -106,16 +106,19 @@ dump_as() (
 		rm locking
 		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
 		comparisons=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COMPARISONS") || exit
+		items=[]
+		[ -z "$3" ] || items=$(inventory "$snapshot") || items=
 		changed=$(changed_since_snapshot .) && now=$(ask --command "$GENERATORS") || exit
 		[[ -z $changed && $now = "$generators" ]] || exit "$OUTDATED"
-		printf '%s\n%s' "$comparisons" "$first" && cat
+		[ -n "$items" ] || exit
+		printf '{"Comparisons": %s, "Inventory": %s}\n%s' "$comparisons" "$items" "$first" && cat
 	} || status=$?
 	[ "$status" != "$OUTDATED" ] && changed=$(changed_since_snapshot t) || exit $((status ? status : 1))
 	[ -z "$changed" ] || exit "$MIGRATED"
 	exit "$status"
 )
 
-# Prints the snapshot's COMPARISONS on one line, and then the dump. A later version's pg_dump may write what this server cannot read.
+# Prints the snapshot's COMPARISONS on one line, for another version with its INVENTORY, and then the dump. A later version's pg_dump may write what this server cannot read.
 # The arguments are the attempts, the major version that the dump is for if that is another, and the port of a shared session.
 dump() {
 	local version major role status
@@ -126,7 +129,7 @@ dump() {
 	pg_dump --version | grep -q ") $major[^0-9]" || PATH=/usr/lib/postgresql/$major/bin:$PATH
 	for _ in $(seq "$1"); do
 		status=0
-		dump_as "$role" "${3:-}" 2>complaints || status=$?
+		dump_as "$role" "${3:-}" "${2:-}" 2>complaints || status=$?
 		if [ "$status" != "$OUTDATED" ]; then
 			uniq complaints >&2
 			return "$status"
@@ -153,27 +156,37 @@ note_omissions() {
 	SQL
 }
 
-# Prints a line for each materialized view that is filled: a sum of its rows, and its name.
-sum_views() {
-	ask --port="$1" <<-'SQL' | sort
-		SELECT format($$SELECT concat(sum(('x' || left(md5(ROW(v.*)::text), 15))::bit(60)::bigint), ' ', %L) FROM %s v$$, oid::regclass, oid::regclass)
-		FROM pg_class WHERE relkind = 'm' AND relispopulated AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
-		\gexec
+# Prints INVENTORY as a list on one line, of the snapshot if one is given. It leaves out the rows of a table for which
+# another session waits, since that one waits for the dump's locks. Only a trial meets such a session.
+inventory() {
+	printf '%s\n' "$BEGIN;" "${1:+SET TRANSACTION SNAPSHOT '$1';}" '\set ON_ERROR_STOP off' '\set ON_ERROR_ROLLBACK on' '\set VERBOSITY terse' "$INVENTORY" |
+		ask 2>failures | paste --serial --delimiters=, | sed 's/.*/[&]/' || { cat failures >&2 && return 1; }
+	! grep -E '(ERROR|FATAL): ' failures | grep -v 'due to lock timeout' >&2
+}
+
+take_inventory() {
+	PGPORT=$1
+	choose_role
+	inventory
+}
+
+# Prints what another version may read otherwise, although it gets the same values.
+note_stored_words() {
+	choose_role
+	ask <<-'SQL'
+		SELECT format('The words in %s.%I were stemmed by this version, and a later one''s searches can miss some: compute them again afterwards.', attrelid::regclass, attname)
+		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't' AND NOT attisdropped
+			AND attgenerated = '' AND atttypid = ANY ('{tsvector,tsquery}'::regtype[]) ORDER BY 1
 	SQL
 }
 
-# Prints what the copy on that port holds or means otherwise than the app's database, although it has loaded without a remark.
-note_differences() {
+next_transaction() {
 	choose_role
-	sum_views "$PGPORT" >before
-	sum_views "$1" | comm -23 before - | sed 's/^[0-9]* \(.*\)/The materialized view \1 is refreshed, which gives other rows than it has now./'
-	ask <<-'SQL'
-		SELECT format('Transaction numbers begin anew, so those in %s.%I would seem to lie in the future.', attrelid::regclass, attname)
-		FROM pg_attribute JOIN pg_class c ON c.oid = attrelid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't' AND attnum > 0 AND NOT attisdropped
-			AND (atttypid = ANY ('{xid,xid8,pg_snapshot,txid_snapshot}'::regtype[]) OR pg_get_expr(adbin, adrelid) ~ '\m(txid_current|pg_current_xact_id)\(') ORDER BY 1
-	SQL
+	ask --command 'SELECT pg_snapshot_xmax(pg_current_snapshot())' --port="${1:-$PGPORT}"
 }
+
+cluster_bytes() { ask --port="$1" --command 'SELECT sum(pg_database_size(oid)) FROM pg_database'; }
 
 # Prints the app's ALTER ROLE and ALTER DATABASE settings, as a list of pgdump.Setting.
 settings() {
@@ -223,11 +236,21 @@ check_generated() {
 	fi
 }
 
-# A load gathers no statistics, and the planner would do without until autovacuum comes.
+# A load gathers no statistics, and the planner would do without until autovacuum comes. Prints the tables for which that fails.
 analyze() {
 	PGPORT=$1
 	choose_role
-	ask --command 'SET default_transaction_read_only = off' --command 'SET client_min_messages = error' --command ANALYZE
+	ask <<-'SQL'
+		SET default_transaction_read_only = off; SET client_min_messages = error;
+		CREATE FUNCTION pg_temp.refusal_of(relation regclass) RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE 'ANALYZE ' || relation;
+		EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR plpgsql_error THEN
+			RETURN NEXT format('ANALYZE and REINDEX would fail on %s: %s. A function in an index needs ALTER FUNCTION ... SET search_path.', relation, SQLERRM);
+		END $$;
+		SELECT format('SELECT pg_temp.refusal_of(%s)', oid) FROM pg_class WHERE relkind IN ('r', 'p', 'm') AND NOT relispartition
+		\gexec
+		DISCARD TEMP
+	SQL
 }
 
 # These have the app's volume.
@@ -342,6 +365,9 @@ reserve_connections() {
 	echo "max_connections = 108" >>/data/pg/postgresql.auto.conf
 	touch /data/pg/add_backup_role /data/pg/limit_app_role
 }
+
+# The first argument is the new cluster's major version, and the others are for pg_resetwal.
+skip_transactions() { PATH=/usr/lib/postgresql/$1/bin:$PATH pg_resetwal "${@:2}" /data/restoring; }
 
 commit_cluster() {
 	touch "/data/restoring/restore.$1"

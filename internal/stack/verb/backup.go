@@ -2,6 +2,7 @@ package verb
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,13 +134,17 @@ func replaceData(ctx context.Context, v stack.Visit, source backup.Source, repla
 	}
 	defer v.SetQuota(limit)
 	source.Notes, source.Flush, source.Static = v.Gated(ctx, source.Notes), v.Flush, current.Static != ""
-	source.CheckSize = func() error {
+	source.CheckRoom = func(part app.Part, added int64) error {
 		const stagingBytes = 1 << 20 // for the restore's own files, beside those of a full volume
+		if limit > 0 && added > max(limit+stagingBytes, before[part]) {
+			return fmt.Errorf("it takes %d MiB of the %s volume, whose limit is %d: raise that with `tidewell deploy --disk`", added>>20, part, limit>>20)
+		}
+		return nil
+	}
+	source.CheckSize = func() error {
 		after, err := usedBytes(v)
 		for part := range after {
-			if added := after[part] - before[part]; limit > 0 && added > max(limit+stagingBytes, before[part]) {
-				return fmt.Errorf("it takes %d MiB of the %s volume, whose limit is %d: raise that with `tidewell deploy --disk`", added>>20, part, limit>>20)
-			}
+			err = cmp.Or(err, source.CheckRoom(part, after[part]-before[part]))
 		}
 		return err
 	}
