@@ -25,7 +25,7 @@ const (
 
 type backupVerb struct {
 	App    appArg `embed:""`
-	Folder string `arg:"" help:"The folder to create, for database.dump and data.tar."`
+	Folder string `arg:"" help:"The folder to create, for the database, /data and the app's variables."`
 }
 
 func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
@@ -42,10 +42,16 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	dumped, err := v.saveDatabase(ctx, api, partial)
 	for name, values := range map[string]map[string]string{settingsFile: dumped.RoleSettings, pathsFile: dumped.SearchPaths} {
 		if err == nil && len(values) > 0 {
-			err = saveFile(partial, name, func(file io.Writer) error { return json.NewEncoder(file).Encode(values) })
+			err = saveJSON(partial, name, values)
 		}
 	}
 	if err != nil {
+		return err
+	}
+	release, _, err := currentRelease(ctx, api, v.App.Name)
+	if err != nil {
+		return err
+	} else if err := saveRelease(partial, release); err != nil {
 		return err
 	}
 	// The files come last, so those that a row names are there.
@@ -58,6 +64,9 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	if err := errors.Join(statefile.SyncDir(partial), os.Rename(partial, folder), statefile.SyncDir(filepath.Dir(folder))); err != nil {
 		return fmt.Errorf("finish the backup: %w", err)
+	}
+	if len(release.Env) > 0 {
+		fmt.Fprintf(os.Stderr, "The backup holds the app's secrets, in %s. Only you can read it: keep any copy so.\n", variablesFile)
 	}
 	if dumped.Untried {
 		return fmt.Errorf("the backup could not be tried, so it may not restore; it is kept in %s. Make room on the app's node, or raise its --disk, and run this again", folder)
@@ -81,8 +90,12 @@ func (v *backupVerb) saveDatabase(ctx context.Context, api *client.Client, folde
 	}
 }
 
+func saveJSON(folder, name string, value any) error {
+	return saveFile(folder, name, func(file io.Writer) error { return json.NewEncoder(file).Encode(value) })
+}
+
 func saveFile(folder, name string, write func(io.Writer) error) error {
-	file, err := os.Create(filepath.Join(folder, name))
+	file, err := os.OpenFile(filepath.Join(folder, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
 		err = errors.Join(write(file), file.Sync(), file.Close())
 	}

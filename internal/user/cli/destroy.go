@@ -15,7 +15,7 @@ type destroyVerb struct {
 
 func (v *destroyVerb) Run(ctx context.Context, api *client.Client) error {
 	name := v.App.Name
-	if err := v.Consent.confirm(ctx, name, "This deletes "+name+" with its database and /data, for good."); err != nil {
+	if err := v.Consent.confirm(ctx, name, "This deletes "+name+" with its database, /data and variables, for good."); err != nil {
 		return err
 	}
 	destroy := api.Destroy
