@@ -35,12 +35,13 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type run struct {
 	*exec.Cmd
 	dir, tidelab, record string
+	fills                bool
 }
 
 func newRun(t *testing.T, binary, flags string) run {
 	t.Helper()
 	dir := harness.TempDir(t)
-	r := run{dir: filepath.Join(dir, "run"), tidelab: filepath.Join(dir, "tidelab")}
+	r := run{dir: filepath.Join(dir, "run"), tidelab: filepath.Join(dir, "tidelab"), fills: !strings.Contains(flags, "--fill-every 0")}
 	r.record = filepath.Join(r.dir, "record.jsonl.gz")
 	output, err := exec.Command("go", "build", "-o", r.tidelab, "tidewell/cmd/tidelab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -75,7 +76,7 @@ func (r run) hasSeen(faults int, promises []string) bool {
 			answered[c.Op]++
 		}
 	}
-	if len(record.Faults) < faults || answered[witness.Fill] == 0 || min(answered[witness.Write], answered[witness.CacheRead]) <= 4*leastCases {
+	if len(record.Faults) < faults || r.fills && answered[witness.Fill] == 0 || min(answered[witness.Write], answered[witness.CacheRead]) <= 4*leastCases {
 		return false
 	}
 	return !slices.ContainsFunc(check.Run(record).Verdicts, func(v check.Verdict) bool { return v.Cases == 0 && slices.Contains(promises, v.Promise) })
@@ -188,7 +189,12 @@ func TestRemovedGuardsAreReported(t *testing.T) {
 
 func requireReported(t *testing.T, guard, flags, breaks string) {
 	t.Helper()
-	r := newRun(t, harness.Binary(t, true), "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --chores-every 0 --duration 1h --hold 5s --calm 6s "+flags)
+	requireReportedOf(t, harness.Binary(t, true), guard, flags, breaks)
+}
+
+func requireReportedOf(t *testing.T, binary, guard, flags, breaks string) {
+	t.Helper()
+	r := newRun(t, binary, "--disk-gib 0 --seed 1 --nodes 3 --stacks 3 --resting 0 --rate 100 --fill-every 0 --chores-every 0 --duration 1h --hold 5s --calm 6s "+flags)
 	r.Env, r.Stderr = append(os.Environ(), "TIDEWELL_SABOTAGE="+guard), t.Output()
 	require.NoError(t, r.Start())
 	defer func() {

@@ -60,12 +60,20 @@ func TestAPlantedMissFailsUnlessItIsAnOpenBugs(t *testing.T) {
 	// starved gives the seconds from 2 on, in each of which the run waited so long for processors.
 	starved := func(seconds int, waited time.Duration) (all []*history.Pressure) {
 		for i := range seconds {
-			all = append(all, &history.Pressure{Span: at(float64(2+i), float64(3+i)), Processors: waited})
+			all = append(all, &history.Pressure{Span: at(float64(2+i), float64(3+i)), Processors: waited, Others: time.Second})
 		}
 		return all
 	}
 	const little, most = 400 * time.Millisecond, 900 * time.Millisecond
 	late, unanswered := []*history.Call{refusal(at(1, 7))}, []*history.Call{{Span: at(1, 46), Stack: "shop", Error: "no answer"}}
+	byItself := func(all []*history.Pressure, own, others time.Duration) []*history.Pressure {
+		for _, p := range all {
+			p.Own, p.Others = own, others
+		}
+		return all
+	}
+	veryLate := []*history.Call{refusal(at(1, 17))}
+	brokenOff := []*history.Call{{Span: at(2, 2.1), Stack: "shop", Request: witness.Request{Op: witness.Read}, Status: 502, Outcome: "unknown"}}
 	behindDisk := []*history.Pressure{{Span: at(2, 3), Disk: most}, {Span: at(3, 4), Disk: most}}
 	slowDisk := []*history.Fault{{Span: at(1, 5), Kind: history.SlowDisk, Nodes: []string{"n1"}}}
 	restart := []*history.Fault{{Span: at(0, 9), Kind: history.Restart, Nodes: []string{"n1"}}}
@@ -80,6 +88,10 @@ func TestAPlantedMissFailsUnlessItIsAnOpenBugs(t *testing.T) {
 		"the same, with 1.8 s lost to a disk":                 {check.RefusalTime, history.Run{Calls: late, Pressures: behindDisk}, true},
 		"the same, if the run had slowed that disk":           {check.RefusalTime, history.Run{Calls: late, Pressures: behindDisk, Faults: slowDisk}, false},
 		"the same, with time lost only afterwards":            {check.RefusalTime, history.Run{Calls: late, Pressures: starved(20, most)[5:]}, false},
+		"the same, with time lost to its own load":            {check.RefusalTime, history.Run{Calls: late, Pressures: byItself(starved(5, most), time.Second, 0)}, false},
+		"the same, if a fifth of the load was others'":        {check.RefusalTime, history.Run{Calls: late, Pressures: byItself(starved(5, most), 4*time.Second, time.Second)}, false},
+		"a refusal 11 s late, with 13.5 s lost":               {check.RefusalTime, history.Run{Calls: veryLate, Pressures: starved(15, most)}, false},
+		"a restart's 502 in a starved second":                 {check.Planned, history.Run{Calls: brokenOff, Pressures: starved(4, most), Faults: restart}, false},
 		"a takeover 2.1 s late, with 1.8 s lost":              {check.Takeover, history.Run{Calls: outage, Pressures: starved(2, most)}, false},
 		"a takeover 2.1 s late, with 2.7 s lost":              {check.Takeover, history.Run{Calls: outage, Pressures: starved(3, most)}, true},
 		"a restart's refusal, with 2.7 s of 6 lost":           {check.Planned, history.Run{Calls: late, Pressures: starved(3, most), Faults: restart}, false},

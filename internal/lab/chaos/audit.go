@@ -56,7 +56,7 @@ func (d *driver) audit(ctx context.Context, s *stack) error {
 	d.send(first, d.newCall(s, first, witness.CacheRead))
 	for try := 0; ; try++ {
 		via, audit := d.nodes[try%len(d.nodes)], history.Audit{Stack: s.name}
-		err := d.fetch(ctx, via, s.name, witness.AuditPath, nil, &audit.Contents)
+		err := d.fetch(ctx, via, s.name, witness.LastAuditPath, nil, &audit.Contents)
 		if err == nil {
 			d.record.Add(history.Entry{Audit: &audit})
 			d.copyLog(ctx, via, s)

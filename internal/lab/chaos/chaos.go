@@ -55,7 +55,7 @@ type Options struct {
 	// Durable is off because apps get a plain cache by default. Turn it on to check queues: see journal/design/durable-cache.md.
 	Durable bool `name:"durable-redis" help:"Give each stack a durable cache, which no fault may empty."`
 	// Also is empty so that a seed's load stays what it was. Give all of them to a long run: see journal/design/checker-kinds.md.
-	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts,bills,audits,recoveries" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts, bills, audits, recoveries."`
+	Also []Extra `enum:"transactions,backups,cuts,domains,marks,restores,accounts,bills,audits,recoveries,sequences" placeholder:"LOAD" help:"More loads: transactions, backups, cuts, domains, marks, restores, accounts, bills, audits, recoveries, sequences."`
 }
 
 // Extra is a load that a run has only if asked.
@@ -73,6 +73,7 @@ const (
 	Accounts     Extra = "accounts"     // take turns with one name, and are suspended
 	Audits       Extra = "audits"       // of an account whose app comes and goes are read, with its bills
 	Recoveries   Extra = "recoveries"   // are ordered, though no quorum is lost for good
+	Sequences    Extra = "sequences"    // are made, altered and used in the busiest stack, and in the app that is rewound
 )
 
 func (o Options) has(extra Extra) bool { return slices.Contains(o.Also, extra) }
@@ -368,6 +369,12 @@ func (d *driver) drive(ctx context.Context) {
 	}
 	if d.opts.has(Recoveries) {
 		start(func(random *rand.Rand) { d.orderRecoveries(ctx, random) })
+	}
+	if d.opts.has(Sequences) {
+		start(func(random *rand.Rand) { d.keepDrawing(ctx, random, d.drawFromBusiest) })
+		if d.rewinder != nil {
+			start(func(random *rand.Rand) { d.keepDrawing(ctx, random, d.rewinder.draw) })
+		}
 	}
 	clients.Wait()
 }

@@ -12,7 +12,7 @@ import (
 	"tidewell/internal/lab/report"
 )
 
-func TestAReplicaMayGainOnlyAWriteWhoseOutcomeWasUnknown(t *testing.T) {
+func TestAReplicaMustHoldJustWhatTheLastAuditSaw(t *testing.T) {
 	holding := func(lines []int64, rows ...int64) (c witness.Contents) {
 		for _, id := range rows {
 			c.Rows = append(c.Rows, witness.Row{ID: id})
@@ -21,18 +21,15 @@ func TestAReplicaMayGainOnlyAWriteWhoseOutcomeWasUnknown(t *testing.T) {
 		return c
 	}
 	lines := []int64{7, 8}
-	known := func() *stored { return &stored{holding(lines, 1, 2), map[int64]bool{2: true, 3: true, 9: true}} }
+	audited := holding(lines, 1, 2)
 	for name, got := range map[string]witness.Contents{
 		"lost": holding(lines, 1), "lost for a late one": holding(lines, 1, 3), "doubled": holding(lines, 1, 2, 2),
-		"late twice": holding(lines, 1, 2, 3, 3), "never sent": holding(lines, 1, 2, 4),
+		"late twice": holding(lines, 1, 2, 3, 3), "a fenced copy's": holding(lines, 1, 2, 3),
 		"a line lost": holding([]int64{7}, 1, 2), "lines swapped": holding([]int64{8, 7}, 1, 2), "a line never sent": holding([]int64{7, 8, 4}, 1, 2),
 	} {
-		require.ErrorIs(t, known().compare(got), bench.ErrBadRows, name)
+		require.ErrorIs(t, compareStored(got, audited), bench.ErrBadRows, name)
 	}
-	s := known()
-	require.NoError(t, s.compare(holding(lines, 2, 1)))
-	require.NoError(t, s.compare(holding([]int64{7, 8, 9}, 1, 2, 3)))
-	require.ErrorIs(t, s.compare(holding([]int64{7, 8, 9}, 1, 2)), bench.ErrBadRows, "the next replica lacks it")
+	require.NoError(t, compareStored(holding(lines, 2, 1), audited))
 }
 
 func TestWakesCountInThePhaseThatTheirMachineSaw(t *testing.T) {

@@ -38,8 +38,7 @@ func (p *player) auditReplicas(ctx context.Context, stacks []bench.Kept) error {
 	}
 	if run, err := history.Load(p.historyPath()); err == nil { // a machine that met a fault drove no load
 		for name, audit := range run.Audits {
-			want := &stored{audit.Contents, openCalls(run, name)}
-			checks[name] = func(ctx context.Context) error { return p.compareRows(ctx, name, want) }
+			checks[name] = func(ctx context.Context) error { return p.compareRows(ctx, name, audit.Contents) }
 		}
 	}
 	p.count(stacksDue, len(checks))
@@ -142,7 +141,7 @@ func (p *player) checkAt(ctx context.Context, name, node string, check func(cont
 }
 
 // compareRows holds a test stack to what its first audit saw, which the checker has judged.
-func (p *player) compareRows(ctx context.Context, name string, want *stored) error {
+func (p *player) compareRows(ctx context.Context, name string, want witness.Contents) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+p.Nodes[0].HTTP+witness.AuditPath, nil)
 	if err != nil {
 		return err
@@ -159,7 +158,7 @@ func (p *player) compareRows(ctx context.Context, name string, want *stored) err
 	} else if err := json.NewDecoder(response.Body).Decode(&got); err != nil {
 		return err
 	}
-	return want.compare(got)
+	return compareStored(got, want)
 }
 
 func (p *player) historyPath() string { return filepath.Join(p.opts.Dir, "history.jsonl.gz") }

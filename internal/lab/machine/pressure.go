@@ -58,15 +58,37 @@ func (g *cgroup) removeStale() {
 	}
 }
 
-// Read returns for how long some task has waited for each so far, or zero if the kernel does not say.
-func (g *Gauge) Read() (processors, disks time.Duration) { return g.stalled("cpu"), g.stalled("io") }
+// Reading has a Gauge's totals so far. One that the kernel does not give is zero, which excuses nothing.
+type Reading struct {
+	// Processors and Disks say for how long some task has waited for each.
+	Processors, Disks time.Duration
+	// Taken is the time that anybody, the machine's host too, has taken on this process's cores. Own is the watched processes' part.
+	Taken, Own time.Duration
+}
 
-func (g *Gauge) stalled(resource string) time.Duration {
-	text, _ := os.ReadFile(filepath.Join(g.dir, resource+".pressure"))
-	_, total, _ := strings.Cut(string(text), "total=")
+// Read returns the totals.
+func (g *Gauge) Read() Reading {
+	return Reading{g.micros("cpu.pressure", "total="), g.micros("io.pressure", "total="), takenOnOwnCores(), g.micros("cpu.stat", "usage_usec")}
+}
+
+func (g *Gauge) micros(file, label string) time.Duration {
+	text, _ := os.ReadFile(filepath.Join(g.dir, file))
+	_, total, _ := strings.Cut(string(text), label)
 	var micros int64
 	_, _ = fmt.Sscan(total, &micros)
 	return time.Duration(micros) * time.Microsecond
+}
+
+func takenOnOwnCores() (taken time.Duration) {
+	var own unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &own) // fails only for another process
+	stat, _ := processorStat()
+	for number, cpu := range stat.CPU {
+		if totals := totalsOf(cpu); own.IsSet(int(number)) {
+			taken += totals.Busy + totals.Steal
+		}
+	}
+	return taken
 }
 
 // Close waits until the processes that it watched have ended.

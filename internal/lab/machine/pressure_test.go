@@ -29,11 +29,12 @@ func TestAGaugeCountsOnlyTheWaitsOfItsOwnProcesses(t *testing.T) {
 	gauge, err := NewGauge()
 	require.NoError(t, err)
 	defer func() { require.NoError(t, gauge.Close()) }()
-	before, _ := gauge.Read()
+	first := gauge.Read()
 	awaitStrangers()
-	beside, _ := gauge.Read()
+	second := gauge.Read()
 	crowd(t)()
-	among, _ := gauge.Read()
+	third := gauge.Read()
+	before, beside, among := first.Processors, second.Processors, third.Processors
 	if _, err := os.Stat(gauge.dir + "/cpu.pressure"); err != nil {
 		require.Zero(t, among, "a kernel that does not say excuses nothing")
 		return
@@ -41,5 +42,7 @@ func TestAGaugeCountsOnlyTheWaitsOfItsOwnProcesses(t *testing.T) {
 	require.Greater(t, among-beside, time.Second/4)
 	if gauge.isOwn {
 		require.Less(t, beside-before, (among-beside)/2)
+		require.Greater(t, second.Taken-first.Taken, second.Own-first.Own, "the strangers' time is not its own")
+		require.Greater(t, third.Own-second.Own, second.Own-first.Own)
 	}
 }

@@ -48,13 +48,21 @@ func (t Totals) add(o Totals, times int64) Totals {
 }
 
 func processorTotals() (Totals, error) {
+	stat, err := processorStat()
+	return totalsOf(stat.CPUTotal), err
+}
+
+func processorStat() (procfs.Stat, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return Totals{}, err
+		return procfs.Stat{}, err
 	}
-	stat, err := fs.Stat()
-	cpu, of := stat.CPUTotal, func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
-	return Totals{Busy: of(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ), Steal: of(cpu.Steal), IOWait: of(cpu.Iowait)}, err
+	return fs.Stat()
+}
+
+func totalsOf(cpu procfs.CPUStat) Totals {
+	of := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+	return Totals{Busy: of(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ), Steal: of(cpu.Steal), IOWait: of(cpu.Iowait)}
 }
 
 // networkBytes adds no interfaces up, since a tunnel's bytes pass two.

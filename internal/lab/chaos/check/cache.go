@@ -61,7 +61,7 @@ func checkCacheKept(r *run, v *Verdict) {
 		all := fillings(r.byStack[stack])
 		emptied += max(0, len(all)-1)
 		v.Cases += wakesWithin(r.byStack[stack], all)
-		r.findUnexcusedEnds(all, v, "the cache is empty", nil, history.Restart, history.Reboot)
+		r.findUnexcusedEnds(all, v, "the cache is empty", nil, history.Restart, history.Reboot, history.Stall)
 	}
 	v.Evidence = fmt.Sprintf("wakes from images that kept the cache; it was emptied %d times", emptied)
 }

@@ -43,6 +43,7 @@ const (
 	Accounts     = "accounts"
 	Suspensions  = "suspensions"
 	Audit        = "audit"
+	Sequences    = "sequences"
 
 	RefusalTime  = "refusal-time"
 	Takeover     = "takeover"
@@ -94,6 +95,7 @@ var promises = []struct {
 	{Accounts, false, checkAccounts},
 	{Suspensions, false, checkSuspensions},
 	{Audit, false, checkAudit},
+	{Sequences, false, checkSequences},
 	{Usage, false, checkUsage},
 	{RefusalTime, true, checkRefusalTime},
 	{Takeover, true, checkTakeover},

@@ -124,7 +124,7 @@ func checkNeverBack(calls []*history.Call, v *Verdict) int {
 			}
 		}
 		found := c.Reply.Count
-		if c.Op == witness.Write || c.Op == witness.CacheWrite || c.Op == witness.Append || c.Op == witness.Transact {
+		if c.Op == witness.Write || c.Op == witness.CacheWrite || c.Op == witness.Append || c.Op == witness.Transact || c.Op == witness.Draw {
 			found--
 		}
 		if highest != nil && found < highest.Reply.Count {

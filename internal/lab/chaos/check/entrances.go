@@ -40,7 +40,7 @@ func checkStartTime(r *run, v *Verdict) {
 			continue
 		}
 		if v.Cases++; !r.entranceStopped(c) {
-			r.miss(v, c.Span, "%s", describe(c))
+			r.fail(v, c)
 		}
 	}
 }

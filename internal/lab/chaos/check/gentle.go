@@ -25,7 +25,7 @@ func checkRestarts(r *run, v *Verdict) {
 		if v.Cases++; refused(c) {
 			refusals++
 		} else if !c.Acknowledged() && !r.outlastedGrace(c) {
-			r.miss(v, c.Span, "%s", describe(c))
+			r.fail(v, c)
 		}
 	}
 	v.Evidence = fmt.Sprintf("requests to other nodes during an orderly restart; %d were refused", refusals)
@@ -43,7 +43,7 @@ func checkDetours(r *run, v *Verdict) {
 			continue
 		}
 		if v.Cases++; !c.Acknowledged() {
-			r.miss(v, c.Span, "%s", describe(c))
+			r.fail(v, c)
 		}
 	}
 }

@@ -71,3 +71,32 @@ func TestATransactionIsWholeAndADurableCacheKeepsIt(t *testing.T) {
 		assert.Equal(t, test.broken, len(v.Violations) > 0, name)
 	}
 }
+
+func TestASequenceGivesNoNumberTwice(t *testing.T) {
+	behind := witness.Contents{Behind: []string{"at 1, beside rows up to 5"}}
+	for name, test := range map[string]struct {
+		key, number int64
+		audit, look witness.Contents
+		broken      bool
+	}{
+		"a later number":          {number: 38},
+		"another sequence":        {key: 1, number: 1},
+		"the same number":         {number: 5, broken: true},
+		"an earlier one":          {number: 2, broken: true},
+		"behind at the end":       {number: 6, audit: behind, broken: true},
+		"behind in a rewound app": {number: 6, look: behind, broken: true},
+	} {
+		record := &history.Run{
+			Header: history.Header{Stacks: []string{"shop"}},
+			Audits: map[string]*history.Audit{"shop": {Contents: test.audit}},
+			Steps:  []*history.Step{{Seen: &history.Seen{Contents: test.look}}},
+			Calls: []*history.Call{
+				{Span: history.Span{Start: 1, End: 2}, Stack: "shop", Request: witness.Request{Op: witness.Draw}, Reply: &witness.Reply{Count: 5}},
+				{Span: history.Span{Start: 3, End: 4}, Stack: "shop", Request: witness.Request{Op: witness.Draw, Key: test.key}, Reply: &witness.Reply{Count: test.number}},
+			},
+		}
+		var v Verdict
+		checkSequences(index(record), &v)
+		assert.Equal(t, test.broken, len(v.Violations) > 0, name)
+	}
+}

@@ -31,7 +31,7 @@ func checkPlanned(r *run, v *Verdict) {
 		case c.Channel != history.Response && (r.cameToStoppingNode(c.Node, c.End) || steps[at].Start < whole.Start.Add(arrivalTime) || steps[at].Start.Add(grace) < c.End):
 			cut++
 		default:
-			r.miss(v, c.Span, "%s", describe(c))
+			r.fail(v, c)
 		}
 	}
 	for _, o := range r.Orders {

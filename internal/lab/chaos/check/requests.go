@@ -148,7 +148,7 @@ func checkUndisturbed(r *run, v *Verdict) {
 		case (refused(c) || c.Channel != history.Response) && r.ordered(history.Drain, "", c.Span):
 			drained++
 		default:
-			r.miss(v, c.Span, "%s", describe(c))
+			r.fail(v, c)
 		}
 	}
 	v.Evidence = fmt.Sprintf("calls while no fault was in force; %d were refused or cut off during a drain", drained)

@@ -25,7 +25,7 @@ func checkMemoryKept(r *run, v *Verdict) {
 		}) {
 			boots := lives(calls, func(c *history.Call) (int64, bool) { return int64(c.Reply.Arrival.Boot), true })
 			v.Cases += wakesWithin(calls, boots)
-			r.findUnexcusedEnds(boots, v, "the app has booted", r.cutDeploys(stack), history.Restart)
+			r.findUnexcusedEnds(boots, v, "the app has booted", r.cutDeploys(stack), history.Restart, history.Stall)
 		}
 	}
 }

@@ -51,6 +51,9 @@ type Pressure struct {
 	Span
 	Disk       time.Duration `json:"disk_ns"`
 	Processors time.Duration `json:"processors_ns"`
+	// Own is the time that the run took on its cores, and Others what other programs and the machine's host took there.
+	Own    time.Duration `json:"own_ns,omitempty"`
+	Others time.Duration `json:"others_ns,omitempty"`
 }
 
 // Look lists the files of images that nodes had open at one moment, though they did not run those stacks.
@@ -223,6 +226,7 @@ const (
 	CutLink    Kind = "cut-link"  // two nodes lose only each other
 	ClockJump  Kind = "clock-jump"
 	SlowDisk   Kind = "slow-disk"
+	Stall      Kind = "stall-disk" // for too short a time to be left
 	FullDisk   Kind = "full-disk"
 	ShortDisk  Kind = "short-disk"  // it has room for writes, but not for history
 	BadSectors Kind = "bad-sectors" // found after a crash
@@ -250,6 +254,9 @@ type Fault struct {
 func (f *Fault) Stops(node string) bool {
 	return slices.Contains([]Kind{Kill, Restart, PowerLoss, Pause, Isolate, BadSectors, Wipe, Rollback}, f.Kind) && slices.Contains(f.Nodes, node)
 }
+
+// SlowsDisk reports whether the fault itself makes tasks wait for a disk.
+func (f *Fault) SlowsDisk() bool { return f.Kind == SlowDisk || f.Kind == Stall }
 
 // Away returns the nodes that the fault takes out of their quorums.
 func (f *Fault) Away() []string {

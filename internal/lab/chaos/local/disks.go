@@ -61,6 +61,18 @@ func (s *strike) slowDisk(meanwhile func() error) error {
 	})
 }
 
+// stallDisk all but stops the victim's disk, for well under the time after which a stack may leave it.
+func (s *strike) stallDisk() error {
+	const bytesPerSecond, iops = 64 << 10, 2
+	return s.during(history.Stall, "", []*node{s.victim}, func() error {
+		if err := s.victim.disk.Cap(bytesPerSecond, iops); err != nil {
+			return err
+		}
+		time.Sleep(chaos.Between(s.random, time.Second, 1500*time.Millisecond))
+		return s.victim.disk.Cap(0, 0)
+	})
+}
+
 // slowDrain drains a node whose disk has just become slow, or now and then one beside it.
 func (s *strike) slowDrain() error {
 	drained, delay := s.victim, chaos.Between(s.random, 0, min(4*time.Second, s.hold/2))

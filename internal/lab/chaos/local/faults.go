@@ -23,7 +23,7 @@ import (
 
 // Plan says how the cluster is broken: one fault after another, and each kind once before any comes again.
 type Plan struct {
-	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-draft, kill-draft-taker, kill-in-transaction, overload, restart-next, reboot, kill-in-reboot, reboot-beside-dead, reboot-after-death, roll, new-key, demote, zone-loss, zone-restart."`
+	Faults    []string      `placeholder:"KIND" help:"Only these: kill, kill-all, kill-part, restart, pause, partition, split, one-way, cut-link, wipe, rollback, full-disk, short-disk, slow-disk, stall-disk, slow-drain, power-loss, power-loss-all, bad-sectors, drain-kill, drain-restart, pause-in-sleep, kill-in-sleep, kill-in-draft, kill-draft-taker, kill-in-transaction, overload, restart-next, reboot, kill-in-reboot, reboot-beside-dead, reboot-after-death, roll, new-key, demote, zone-loss, zone-restart."`
 	IOPS      []int         `name:"iops" default:"10,200" help:"The caps from which a slow disk draws one, beside 10 MiB/s."`
 	Hold      time.Duration `default:"12s" help:"About how long a fault lasts."`
 	Calm      time.Duration `default:"12s" help:"About how long the cluster is left alone between faults."`
@@ -75,6 +75,7 @@ var faults = map[string]func(*strike) error{
 	"full-disk":      func(s *strike) error { return s.fillDisk(history.FullDisk, 0) },
 	"short-disk":     func(s *strike) error { return s.fillDisk(history.ShortDisk, shortDiskBytes) },
 	"slow-disk":      func(s *strike) error { return s.slowDisk(s.sleep) },
+	"stall-disk":     (*strike).stallDisk,
 	"slow-drain":     (*strike).slowDrain,
 	"power-loss":     func(s *strike) error { return s.cutPower(s.sleep, s.victim) },
 	"power-loss-all": func(s *strike) error { return s.cutPower(func() error { return nil }, s.nodes...) },
@@ -102,7 +103,7 @@ var faults = map[string]func(*strike) error{
 var needZones = []string{"zone-loss", "zone-restart"}
 
 // needDisks are the faults that plain folders cannot have.
-var needDisks = []string{"full-disk", "short-disk", "slow-disk", "slow-drain", "power-loss", "power-loss-all", "zone-loss"}
+var needDisks = []string{"full-disk", "short-disk", "slow-disk", "stall-disk", "slow-drain", "power-loss", "power-loss-all", "zone-loss"}
 
 func (p Plan) kinds(cluster Options) []string {
 	if len(p.Faults) > 0 {

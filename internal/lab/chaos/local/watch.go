@@ -23,13 +23,14 @@ func NotePressure(record *history.Writer) (stop func() error, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var noting sync.WaitGroup
 	noting.Go(func() {
-		since := history.Now()
-		processors, disk := gauge.Read()
+		since, before := history.Now(), gauge.Read()
 		for more := true; more; {
 			more = wait.For(ctx, time.Second)
-			allProcessors, allDisk := gauge.Read()
-			p := history.Pressure{Span: history.Span{Start: since, End: history.Now()}, Disk: allDisk - disk, Processors: allProcessors - processors}
-			since, processors, disk = p.End, allProcessors, allDisk
+			now := gauge.Read()
+			p := history.Pressure{Span: history.Span{Start: since, End: history.Now()}, Disk: now.Disks - before.Disks, Processors: now.Processors - before.Processors}
+			p.Own = now.Own - before.Own
+			p.Others = max(0, now.Taken-before.Taken-p.Own)
+			since, before = p.End, now
 			record.Add(history.Entry{Pressure: &p})
 		}
 	})

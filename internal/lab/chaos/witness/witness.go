@@ -32,6 +32,7 @@ const (
 	DelayedJob  Op = "delayed-job"   // the same, for which it asks to be woken
 	StandInLine Op = "stand-in-line" // for a turn of TurnTime
 	Transact    Op = "transact"      // MULTI and EXEC in the cache
+	Draw        Op = "draw"          // a number from one of the database's sequences
 	Page        Op = "page"          // of a static site
 )
 
@@ -51,7 +52,7 @@ func (o Op) UsesCache() bool { return o == CacheWrite || o == CacheRead }
 type Request struct {
 	ID  int64 `json:"id"`
 	Op  Op    `json:"op"`
-	Key int64 `json:"key,omitempty"` // which of the database's counters
+	Key int64 `json:"key,omitempty"` // which of the database's counters, or of its sequences
 	// CopyTo is an address to which the app sends a copy of its Reply.
 	CopyTo string `json:"copy_to,omitempty"`
 	// Lasts is how long the app waits before it does the operation, or ends a job.
@@ -60,6 +61,8 @@ type Request struct {
 	UploadBytes int64 `json:"upload_bytes,omitempty"`
 	// PadBytes is how much lies between the halves of a Transact.
 	PadBytes int `json:"pad_bytes,omitempty"`
+	// Alters has a Draw change its sequence first, in the same transaction.
+	Alters bool `json:"alters,omitempty"`
 }
 
 // Upload returns bytes that follow from the request's ID.
@@ -71,7 +74,7 @@ func (r Request) Upload() io.Reader {
 
 // Reply is the answer to a Request.
 type Reply struct {
-	// Count is the counter's value after the operation, or where an Append ended.
+	// Count is the counter's value after the operation, where an Append ended, or the number of a Draw.
 	Count int64 `json:"count,omitempty"`
 	// Last is the write that gave the database's counter that value.
 	Last int64 `json:"last,omitempty"`
@@ -133,6 +136,8 @@ type Contents struct {
 	Appended []int64   `json:"appended"`
 	Fired    []Arrival `json:"fired"`
 	Jobs     []Job     `json:"jobs,omitempty"`
+	// Behind describes each sequence that has given, or will give, a number that a row already has.
+	Behind []string `json:"behind,omitempty"`
 	// Unsound is what PostgreSQL's own check of its tables and indexes found.
 	Unsound string `json:"unsound,omitempty"`
 }
@@ -143,6 +148,8 @@ const (
 	SocketPath   = "/socket"
 	AuditPath    = "/audit"
 	SchedulePath = "/due"
+	// LastAuditPath first waits for the calls that the app has taken, so none of them can take effect afterwards.
+	LastAuditPath = "/audit/last"
 
 	ReleaseVariable = "WITNESS_RELEASE"
 	HeapVariable    = "WITNESS_HEAP_MB"

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type server struct {
 	bulk    bulk
 	boot    uint32
 	serial  atomic.Int64
+	// working is held for reading by each call.
+	working sync.RWMutex
 }
 
 func main() {
@@ -65,6 +68,7 @@ func run() error {
 	http.HandleFunc(witness.SocketPath, s.socket)
 	http.HandleFunc(witness.SchedulePath, s.due)
 	http.HandleFunc(witness.AuditPath, s.audit)
+	http.HandleFunc(witness.LastAuditPath, s.lastAudit)
 	return http.ListenAndServe("127.0.0.1:"+os.Getenv("PORT"), nil)
 }
 
@@ -109,6 +113,8 @@ func (s *server) socket(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) answer(request witness.Request, upload io.Reader) witness.Reply {
+	s.working.RLock()
+	defer s.working.RUnlock()
 	arrival := s.arrive(witness.Arrival{ID: request.ID})
 	damage, uploadErr := receive(upload, request)
 	if !request.Op.IsJob() {
@@ -149,6 +155,8 @@ func (s *server) do(ctx context.Context, request witness.Request) (witness.Reply
 		return witness.AskCache(ctx, s.cache, request)
 	case request.Op == witness.Transact:
 		return witness.AskTransaction(ctx, s.cache, request)
+	case request.Op == witness.Draw:
+		return s.draw(ctx, request)
 	case request.Op.IsJob():
 		return witness.Reply{}, s.takeJob(request)
 	case request.Op == witness.StandInLine:

@@ -38,6 +38,12 @@ func appendToFile(id int64) (reply witness.Reply, err error) {
 	return reply, errors.Join(err, file.Sync(), dir.Sync())
 }
 
+func (s *server) lastAudit(w http.ResponseWriter, r *http.Request) {
+	s.working.Lock()
+	defer s.working.Unlock()
+	s.audit(w, r)
+}
+
 func (s *server) audit(w http.ResponseWriter, r *http.Request) {
 	contents, err := s.contents(r.Context())
 	if err != nil {
@@ -61,6 +67,9 @@ func (s *server) contents(ctx context.Context) (c witness.Contents, err error) {
 		return c, err
 	}
 	if c.Unsound, err = s.bulk.verify(ctx, 0, s.bulk.rows); err != nil {
+		return c, err
+	}
+	if c.Behind, err = s.sequencesBehind(ctx); err != nil {
 		return c, err
 	}
 	amcheck := exec.CommandContext(ctx, "pg_amcheck", "--heapallindexed", "--schema=public", os.Getenv("DATABASE_URL"))
