@@ -123,7 +123,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	}
 	uid := in.uid
 	cell, err := network.box.Claim(sandbox.Tenant{
-		UID: uid, User: p.User, HomeIsData: p.HomeIsData(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.isOfApp(),
+		UID: uid, User: p.User, Home: p.Home(), Limits: p.Limits, Pool: p.pool, ShowLimits: p.isOfApp(),
 		ImageRoot: p.imageRoot, AppFolder: p.appDir, ShunnedDevices: p.shunned,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,9 +54,9 @@ func (r *root) coverEtc() (passwd, group *os.File) {
 
 // nameUser gives the tenant's uid a name, which many programs insist on.
 func nameUser(passwd, group *os.File, t Tenant) error {
-	home := TempDir
-	if t.HomeIsData {
-		home = DataDir
+	home := cmp.Or(t.Home, TempDir)
+	if strings.ContainsAny(home, ":\n") { // the file cannot hold it, and a write there had better fail than be lost
+		home = "/nonexistent"
 	}
 	_, passwdErr := passwd.WriteString(withAccounts(t.ImageRoot, "passwd", "root:x:0:0::/:/bin/false", "nobody:x:65534:65534::/:/bin/false", fmt.Sprintf("%s:x:%d:%[2]d::%s:/bin/sh", t.User, t.UID, home)))
 	_, groupErr := group.WriteString(withAccounts(t.ImageRoot, "group", "root:x:0:", "nogroup:x:65534:", fmt.Sprintf("%s:x:%d:", t.User, t.UID)))

@@ -3,6 +3,7 @@ package service
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/sandbox"
@@ -49,10 +50,17 @@ func withDefaultHome(release app.Release, defaults map[string]string) app.Releas
 	return release
 }
 
-// HomeIsData reports whether the service's home is the volume, as programs that ask /etc/passwd must find too.
-func (s Service) HomeIsData() bool { return slices.Contains(s.Env, "HOME="+sandbox.DataDir) }
+// Home returns the value of HOME, which programs that ask /etc/passwd must find too.
+func (s Service) Home() string {
+	for _, variable := range s.Env {
+		if home, found := strings.CutPrefix(variable, "HOME="); found {
+			return home
+		}
+	}
+	return ""
+}
 
 // HasScratchInHome reports whether the service has the home and the caches that WithHome gives.
 func (s Service) HasScratchInHome() bool {
-	return s.HomeIsData() && slices.Contains(s.Env, "XDG_CACHE_HOME="+ScratchDir+"/.cache")
+	return s.Home() == sandbox.DataDir && slices.Contains(s.Env, "XDG_CACHE_HOME="+ScratchDir+"/.cache")
 }

@@ -168,13 +168,8 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 		return err
 	}
 	nameChangedSettings(current, *change)
-	folders := writable{find: image.Folder, ownRoot: true}
-	folders.persist, folders.scratch = image.Volumes(os.Stderr)
-	if err := folders.choose(p, current, change); err != nil {
+	if err := fitFolders(ctx, api, v.App.Name, image, p, current, change); err != nil {
 		return err
-	}
-	if image.Writable = folders.chosen; image.UseOwnHome() {
-		fmt.Fprintf(os.Stderr, "HOME is %s, where the image has files. Give --persist %[1]s if the app writes there, or -e HOME=/data.\n", image.Env["HOME"])
 	}
 	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
 	code.SeedsTmp, change.Code = image.SeedsTmp, code

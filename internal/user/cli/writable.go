@@ -11,6 +11,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/client"
+	"tidewell/internal/user/oci"
 )
 
 // noFolders in a list drops all folders but the list's.
@@ -98,7 +99,9 @@ func (w *writable) choose(p project, current app.Release, change *client.Change)
 // add keeps only the outer of two folders that are nested.
 func (w *writable) add(list *[]string, otherKind []string, name string) error {
 	folder, err := w.find(name)
-	if err == nil {
+	if errors.Is(err, oci.ErrLinkedToData) {
+		return nil
+	} else if err == nil {
 		err = app.CheckFolder(folder, w.ownRoot)
 	}
 	if err == nil && app.Overlaps(folder, otherKind) {

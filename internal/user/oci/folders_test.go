@@ -37,22 +37,6 @@ func TestVolumesBecomeWritableFolders(t *testing.T) {
 	require.NoError(t, image.Pack(io.Discard))
 }
 
-func TestAHomeCountsOnlyIfSomethingIsInstalledThere(t *testing.T) {
-	const accounts = "root/.bashrc=x root/.npm/log=x home/web/app/main=x "
-	for _, c := range []struct{ user, files, want string }{
-		{"", "etc/passwd=root:x:0:0::/root:/bin/sh", ""},
-		{"", "etc/passwd=root:x:0:0::/root:/bin/sh root/.local/lib/a.py=x", "/root"},
-		{"web:staff", "etc/passwd=web:x:7:7::/home/web:/bin/sh root/.local/a=x", ""},
-		{"7", "etc/passwd=web:x:7:7::/home/web:/bin/sh home/web/.gem/a=x", "/home/web"},
-	} {
-		image := imageOf(t, accounts+c.files)
-		image.Env, image.config.User = map[string]string{}, c.user
-		require.NoError(t, image.Flatten())
-		require.Equal(t, c.want != "", image.UseOwnHome())
-		require.Equal(t, c.want, image.Env["HOME"])
-	}
-}
-
 func TestAVolumeWithinDataIsMade(t *testing.T) {
 	image := imageOf(t, "main=code")
 	image.config.Volumes = map[string]struct{}{"/data/uploads": {}}

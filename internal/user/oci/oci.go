@@ -43,6 +43,8 @@ type Image struct {
 	config v1.Config
 	files  *tree // nil until Flatten
 	opened []io.Closer
+	// relinked lists the folders that KeepPlaces has led into /data.
+	relinked []string
 }
 
 // Open opens an archive if source is a file, and otherwise an image in a registry, with the credentials of `docker login`.
