@@ -84,9 +84,9 @@ func (in *Instance) SetRelease(release app.Release, bundleDir string) {
 	}
 }
 
-// changeRelease needs mu.
+// changeRelease needs mu. Only this, or a start that succeeds, ends a failure.
 func (in *Instance) changeRelease(n *network, release app.Release, bundleDir string) {
-	in.release, in.bundleDir = release, bundleDir
+	in.release, in.bundleDir, in.web.status.Failure = release, bundleDir, ""
 	in.limitCPU(n.box, release)
 }
 
@@ -94,7 +94,7 @@ func (in *Instance) changeRelease(n *network, release app.Release, bundleDir str
 func (a *appPart) unseat(n *network, drain time.Duration) *process {
 	old := a.displace(n, drain)
 	a.vacate(SealedPart{Note: "it was stopped for a deploy"})
-	a.status.Note, a.status.Failure, a.backOff = a.sealed.Note, "", backOff{}
+	a.status.Note, a.backOff = a.sealed.Note, backOff{}
 	return old
 }
 

@@ -100,3 +100,19 @@ func TestRepeatedCrashesDoNotPileUpWorkers(t *testing.T) {
 	s.awaitFile("returned")
 	s.awaitFile("begun")
 }
+
+func TestAFailureOutlastsADeployThatIsCalledOff(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Web = shell("exit 3")
+	s.restart()
+	require.ErrorContains(t, s.Ensure(s.context(), app.Web), "status 3")
+	place, err := s.web.Place()
+	require.NoError(t, err)
+	require.NoError(t, place.Vacate(s.context()))
+	place.GiveBack()
+	require.Contains(t, s.Part(app.Web).Failure, "status 3")
+
+	s.SetRelease(s.spec.Release, s.bundleDir)
+	require.Empty(t, s.Part(app.Web).Failure, "another release has not failed yet")
+}

@@ -2,11 +2,14 @@ package stack
 
 import (
 	"context"
+	"errors"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/stack/ledger"
 )
+
+var errIsSite = errors.New("it is a static site, which has nothing to start")
 
 // Site returns the current release if it is a static site, which any replica serves without a claim. Only a yes is confirmed by a quorum.
 // For any app it fails with ErrBlocked if a rule says so.
@@ -27,15 +30,18 @@ func (m *Manager) siteBy(ctx context.Context, ask Ask, hint ledger.State) (_ app
 		return app.Release{}, true, Unavailable(declined(errLeaving))
 	}
 	state, err := m.Confirmed(ctx, ask.ID)
-	if err == nil && state.Destroyed {
+	switch {
+	case err != nil: // which does not make it an app to wake
+		return app.Release{}, true, err
+	case state.Destroyed:
 		return app.Release{}, true, ErrDestroyed
-	} else if err == nil && !ask.isFor(state) {
+	case !ask.isFor(state):
 		return app.Release{}, false, ErrUnknownDomain
-	} else if err == nil && state.Suspended != 0 {
+	case state.Suspended != 0:
 		return app.Release{}, true, ErrSuspended
 	}
 	release, _ := state.Release()
-	return release, release.Static != "", err
+	return release, release.Static != "", nil
 }
 
 func (m *Manager) hintOf(id app.ID) ledger.State {
