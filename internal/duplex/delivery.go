@@ -38,9 +38,15 @@ func (p *progress) stillFor(info unix.TCPInfo, now time.Time) time.Duration {
 	return max(still, 0)
 }
 
-// awaitDelivery waits for the other end to acknowledge what has been written, which a reset would drop.
+// Follow returns a function, to call about once a second, that reports whether the other end may still be reading.
+func Follow(conn net.Conn) (mayBeReading func() bool) {
+	reader := new(progress)
+	return func() bool { return reader.stillFor(tcpInfo(conn), time.Now()) == 0 }
+}
+
+// AwaitDelivery waits for the other end to acknowledge what has been written, which a reset would drop.
 // It gives up once the connection has closed, or the other end has been still for HalfOpenTime.
-func awaitDelivery(conn net.Conn) {
+func AwaitDelivery(conn net.Conn) {
 	const look = 20 * time.Millisecond
 	for reader := new(progress); ; time.Sleep(look) {
 		info := tcpInfo(conn)

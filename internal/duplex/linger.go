@@ -88,7 +88,7 @@ func (c *lingeringConn) linger(conn net.Conn, readTime time.Duration) {
 		defer close(silent)
 		_, _ = io.Copy(io.Discard, conn)
 	}()
-	awaitDelivery(conn)
+	AwaitDelivery(conn)
 	_ = conn.SetReadDeadline(time.Now().Add(readTime))
 	<-silent
 }

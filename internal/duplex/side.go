@@ -45,8 +45,8 @@ func (s *side) boundWrites() {
 
 // followReader renews the bound on writes while the other end may be reading. One write to a slow reader can block for minutes.
 func (s *side) followReader(ctx context.Context) {
-	for reader := new(progress); wait.For(ctx, time.Second); {
-		if reader.stillFor(tcpInfo(s), time.Now()) == 0 {
+	for mayBeReading := Follow(s); wait.For(ctx, time.Second); {
+		if mayBeReading() {
 			s.boundWrites()
 		}
 	}

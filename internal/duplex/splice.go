@@ -91,13 +91,13 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 		case errors.Is(err, errStalled) && to.writesBounded.Load(): // and not by the few seconds that TLS gives its farewell
 			dropBoth()
 		case errors.Is(err, os.ErrDeadlineExceeded) && from.readsBounded.Load(): // the silent side may be busy reading
-			awaitDelivery(to)
+			AwaitDelivery(to)
 			Drop(to)
 		default:
 			if !errors.Is(err, errStalled) {
 				noteFailure(from)
 			}
-			awaitDelivery(to)
+			AwaitDelivery(to)
 			dropBoth()
 		}
 	}
@@ -106,7 +106,7 @@ func (s Splicer) Splice(ctx context.Context, one, other Stream) {
 	directions.Wait()
 	for _, survivor := range []*side{a, b} {
 		if survivor.hasLastWordsAhead() {
-			awaitDelivery(survivor)
+			AwaitDelivery(survivor)
 		}
 	}
 	dropBoth()

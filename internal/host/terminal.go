@@ -89,12 +89,25 @@ func openTerminal(uid int) (own, tenants *os.File, _ error) {
 	}
 	slave := -1
 	if err = unix.IoctlSetPointerInt(master, unix.TIOCSPTLCK, 0); err == nil {
+		err = eraseWholeLetters(master)
+	}
+	if err == nil {
 		slave, err = unix.Openat(dir, "0", flags, 0)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, unix.Close(master))
 	}
 	return os.NewFile(uintptr(master), "terminal"), os.NewFile(uintptr(slave), "terminal"), nil
+}
+
+// eraseWholeLetters tells the kernel's line editor that input is UTF-8.
+func eraseWholeLetters(terminal int) error {
+	modes, err := unix.IoctlGetTermios(terminal, unix.TCGETS)
+	if err != nil {
+		return err
+	}
+	modes.Iflag |= unix.IUTF8
+	return unix.IoctlSetTermios(terminal, unix.TCSETS, modes)
 }
 
 func resize(own *os.File, window app.Window) {

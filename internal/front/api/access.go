@@ -118,6 +118,15 @@ func isToken(given, own string) bool {
 	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
 }
 
+func tokenOf(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+func (a *API) hasOwnToken(r *http.Request) bool {
+	given := tokenOf(r)
+	return isToken(given, a.Token) || a.NextToken != "" && isToken(given, a.NextToken)
+}
+
 func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	if !needs.IsKnown() {
 		return caller{}, failure(http.StatusForbidden, "%s declares no action, so no token allows it", r.Pattern)
@@ -128,8 +137,8 @@ func (a *API) authorize(r *http.Request, needs token.Action) (caller, error) {
 	} else if named != "" {
 		owner = new(app.AccountID(named))
 	}
-	given, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	if isToken(given, a.Token) || a.NextToken != "" && isToken(given, a.NextToken) {
+	given := tokenOf(r)
+	if a.hasOwnToken(r) {
 		return caller{owner: owner}, checkWithinAccount(r, needs, owner)
 	}
 	switch grant, err := a.grantOf(r.Context(), given); {

@@ -38,6 +38,27 @@ func failure(status int, format string, args ...any) *client.Error {
 
 func badRequest(err error) error { return failure(http.StatusBadRequest, "%v", err) }
 
+// outages are the cluster's own troubles.
+var outages = []error{placement.ErrNoRoom, audit.ErrUnrecorded, directory.ErrUnavailable, stack.ErrUnavailable, stack.ErrUnknown, peer.ErrUnreachable, context.DeadlineExceeded}
+
+// explainToCustomer leaves out the details of an outage, which name nodes' addresses and files. The node's log has them.
+func explainToCustomer(err error) *client.Error {
+	explained := explain(err)
+	at := slices.IndexFunc(outages, func(kind error) bool { return errors.Is(err, kind) })
+	if at < 0 || explained.Status != http.StatusServiceUnavailable {
+		return explained
+	}
+	return failure(explained.Status, "%v; try again, and tell the operator if this lasts", outages[at])
+}
+
+// isOperators reports whether a call has the cluster's own token, here or on the node that has forwarded it.
+func (a *API) isOperators(r *http.Request) bool {
+	if entryOf(r) != 0 {
+		return r.Header.Get(limitedHeader) != "true"
+	}
+	return a.hasOwnToken(r)
+}
+
 // explain gives an error its status, and the user a next step.
 func explain(err error) *client.Error {
 	if explained, ok := errors.AsType[*client.Error](err); ok {
@@ -71,7 +92,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusConflict, "%v", err)
 	case is(repair.ErrUnaccounted):
 		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)
-	case is(stack.ErrUnavailable, stack.ErrUnknown, directory.ErrUnavailable, peer.ErrUnreachable, placement.ErrNoRoom, audit.ErrUnrecorded, context.DeadlineExceeded):
+	case is(outages...):
 		return failure(http.StatusServiceUnavailable, "%v; see `tidewell nodes`, and try again", err)
 	case is(context.Canceled): // a client that has gone itself reads no answer
 		return failure(http.StatusBadGateway, "the call was cut short, as when a node stops: check its effect with `tidewell status`, and try again or call another node: %v", err)
@@ -88,6 +109,9 @@ func (a *API) answering(handler Handler) http.Handler {
 			explained := explain(err)
 			if explained.Status >= 500 && r.Context().Err() == nil {
 				a.Logger.Warn("API call failed", "method", r.Method, "path", r.URL.Path, "error", err)
+			}
+			if !a.isOperators(r) {
+				explained = explainToCustomer(err)
 			}
 			writeJSON(w, explained.Status, explained)
 		}
@@ -116,7 +140,7 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End, error)) error {
 	w.Header().Set("Content-Type", eventsType)
 	control := http.NewResponseController(w)
-	events := client.NewEventWriter(impatientWriter{w, control.SetWriteDeadline, control.Flush})
+	events := client.NewEventWriter(impatientWriter{w, outputPatience, control.SetWriteDeadline, control.Flush})
 	end, err := work(events)
 	if err != nil && events.Withdraw() {
 		return err
@@ -130,12 +154,13 @@ const outputPatience = 30 * time.Second
 
 type impatientWriter struct {
 	w           io.Writer
+	patience    time.Duration
 	setDeadline func(time.Time) error
 	flush       func() error // may be nil
 }
 
 func (i impatientWriter) Write(p []byte) (int, error) {
-	_ = i.setDeadline(time.Now().Add(outputPatience))
+	_ = i.setDeadline(time.Now().Add(i.patience))
 	// HTTP/2 resets a stream at its deadline even if nothing is being written.
 	defer func() { _ = i.setDeadline(time.Time{}) }()
 	n, err := i.w.Write(p)

@@ -242,7 +242,7 @@ func (a *API) forward(w http.ResponseWriter, call stackCall, node peer.ID) error
 		w.WriteHeader(resp.StatusCode)
 		control := http.NewResponseController(w)
 		// The client notices an answer that is cut short: JSON and Events both mark their end.
-		_ = resp.CopyTo(impatientWriter{w, control.SetWriteDeadline, control.Flush}, func() {})
+		_ = resp.CopyTo(impatientWriter{w, outputPatience, control.SetWriteDeadline, control.Flush}, func() {})
 		return nil
 	})
 }

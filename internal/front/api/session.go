@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/duplex"
 	"tidewell/internal/front/client"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/upstream"
@@ -107,43 +109,66 @@ func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(contex
 		guest.Leave()
 		return err
 	}
-	defer caller.Close()
+	converse(call.Context(), caller, outputPatience, func(ctx context.Context, s streams) (client.End, error) {
+		defer guest.Leave()
+		return work(ctx, guest, s)
+	})
+	return nil
+}
 
-	ctx, kill := context.WithCancel(call.Context())
+// converse does work for a caller, and ends it if that leaves, or takes no output for as long as the patience.
+func converse(ctx context.Context, caller upstream.Stream, patience time.Duration, work func(context.Context, streams) (client.End, error)) {
+	defer caller.Close()
+	ctx, kill := context.WithCancel(ctx)
 	defer kill()
 	input, feed := io.Pipe()
 	defer input.Close()
+	fed := &lenientWriter{Writer: feed}
 	callerLeft, resized := make(chan struct{}), make(chan app.Window, 1)
 	go func() {
 		defer close(callerLeft)
 		defer kill()
 		// Input that is cut off never reaches its end, where a command would take it for whole.
-		if _, err := client.ReadSession(caller, lenientWriter{feed}, nil, func(w app.Window) { client.OfferWindow(resized, w) }); err == nil {
+		if _, err := client.ReadSession(caller, fed, nil, func(w app.Window) { client.OfferWindow(resized, w) }); err == nil {
 			_ = feed.Close()
 			_, _ = io.Copy(io.Discard, caller)
 		}
 	}()
-	events := client.NewEventWriter(impatientWriter{caller, caller.SetWriteDeadline, nil})
-	go func() { // behind input that the command leaves unread, only a write shows that the caller has left
+	events := client.NewEventWriter(impatientWriter{caller, patience, caller.SetWriteDeadline, nil})
+	_ = events.AskForReceipts() // the next ping fails too
+	go func() {                 // behind input that the command leaves unread, only a write shows that the caller has left
 		for wait.For(ctx, pingEvery) && events.Ping() == nil {
 		}
 		kill()
 	}()
-	end, err := work(ctx, guest, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}, events, resized})
-	guest.Leave()
+	go func() { // receipts cannot pass such input either, so then the socket must tell
+		for mayBeReading := duplex.Follow(caller); wait.For(ctx, client.ReceiptGap); {
+			if mayBeReading() && fed.isWaiting.Load() || duplex.HeardWithin(caller, 2*client.ReceiptGap) {
+				_ = caller.SetWriteDeadline(time.Now().Add(patience))
+			}
+		}
+	}()
+	end, err := work(ctx, streams{input, killOnError{events.Stdout(), kill}, killOnError{events.Stderr(), kill}, events, resized})
 	finish(events, end, err)
 
-	// Closing with input unread would reset the connection, and could lose the End.
+	// Closing before the last input or receipt would reset the connection, and could lose the End.
 	_ = input.Close()
+	if ctx.Err() == nil {
+		duplex.AwaitDelivery(caller)
+	}
 	_ = caller.SetReadDeadline(time.Now().Add(findTimeout))
 	<-callerLeft
-	return nil
 }
 
 // lenientWriter drops what a command no longer reads.
-type lenientWriter struct{ io.Writer }
+type lenientWriter struct {
+	io.Writer
+	isWaiting atomic.Bool
+}
 
-func (l lenientWriter) Write(p []byte) (int, error) {
+func (l *lenientWriter) Write(p []byte) (int, error) {
+	l.isWaiting.Store(true)
+	defer l.isWaiting.Store(false)
 	_, _ = l.Writer.Write(p)
 	return len(p), nil
 }

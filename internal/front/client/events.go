@@ -23,6 +23,8 @@ type Event struct {
 	Recording *Recording `cbor:"4,keyasint,omitempty"`
 	// Window is a terminal's new size. From a node it says that the command gets a terminal.
 	Window *app.Window `cbor:"5,keyasint,omitempty"`
+	// WantsReceipts asks a session's caller for an empty Event each ReceiptGap in which it has passed output on, also after its End.
+	WantsReceipts bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Recording identifies a release, so that a client which loses the stream can look for it.
@@ -100,6 +102,14 @@ func ReadEvents(stream io.Reader, stdout, stderr io.Writer) (End, error) {
 
 // ReadSession is ReadEvents for a stream that may be a terminal's.
 func ReadSession(stream io.Reader, stdout, stderr io.Writer, resized func(app.Window)) (End, error) {
+	return readEvents(stream, stdout, stderr, func(event Event) {
+		if event.Window != nil {
+			resized(*event.Window)
+		}
+	})
+}
+
+func readEvents(stream io.Reader, stdout, stderr io.Writer, note func(Event)) (End, error) {
 	limited := &io.LimitedReader{R: stream}
 	events := cbor.NewDecoder(limited)
 	var recording *Recording
@@ -113,9 +123,7 @@ func ReadSession(stream io.Reader, stdout, stderr io.Writer, resized func(app.Wi
 			return End{}, &streamLost{cause: err, recording: recording}
 		}
 		recording = cmp.Or(event.Recording, recording)
-		if event.Window != nil {
-			resized(*event.Window)
-		}
+		note(event)
 		if err := writeOutput(stdout, event.Stdout); err != nil {
 			return End{}, err
 		}
@@ -162,6 +170,16 @@ func (w *EventWriter) Stderr() io.Writer { return outputWriter{events: w, stderr
 
 // Ping writes an empty Event, which fails soon after the other end has gone.
 func (w *EventWriter) Ping() error { return w.write(Event{}) }
+
+// AskForReceipts writes WantsReceipts.
+func (w *EventWriter) AskForReceipts() error { return w.write(Event{WantsReceipts: true}) }
+
+// sendReceipt may follow the End.
+func (w *EventWriter) sendReceipt() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.encoder.Encode(Event{})
+}
 
 // Resize writes a Window.
 func (w *EventWriter) Resize(window app.Window) error { return w.write(Event{Window: &window}) }

@@ -92,7 +92,16 @@ func (c *Client) exchangeOn(ctx context.Context, terminal *Terminal, path string
 			cancel(err)
 		}
 	}()
-	end, err := ReadSession(stream, stdout, stderr, terminal.noteGranted)
+	var taken receipts
+	go taken.send(ctx, events)
+	end, err := readEvents(stream, taken.watch(stdout), taken.watch(stderr), func(event Event) {
+		if event.WantsReceipts {
+			taken.areWanted.Store(true)
+		}
+		if event.Window != nil {
+			terminal.noteGranted(*event.Window)
+		}
+	})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
