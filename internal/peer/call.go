@@ -42,8 +42,17 @@ func Handle[Req, Resp any](t *Transport, name string, fn func(ctx context.Contex
 }
 
 // Call runs a handler on a node, which may be this one, at most once. It fails
-// with the context's error, ErrUnreachable, or the handler's as a *RemoteError.
+// with the context's error, ErrUnreachable, or the handler's as a *RemoteError. It takes a Detour, if there is one.
 func Call[Resp any](ctx context.Context, t *Transport, to ID, name string, req any) (Resp, error) {
+	hop := t.FirstHop(to)
+	if hop == to {
+		return CallDirect[Resp](ctx, t, to, name, req)
+	}
+	return call[Resp](t, name, req, func(request frame) (frame, error) { return t.callByWayOf(ctx, hop, to, request) })
+}
+
+// CallDirect is Call for one who has a way around of its own, and needs to know who is silent.
+func CallDirect[Resp any](ctx context.Context, t *Transport, to ID, name string, req any) (Resp, error) {
 	return call[Resp](t, name, req, func(request frame) (frame, error) {
 		if to != t.opts.Self {
 			return t.lockedConn(to).roundTrip(ctx, request)

@@ -52,9 +52,8 @@ func readWaybill(r io.Reader) (waybill, error) {
 	return waybill{head.From, head.To, string(service)}, err
 }
 
-// Detour sends new streams to a node by way of another, until the node answers directly, the other
-// is gone, or nothing has used the detour for the idle time. Messages and calls stay direct: Raft
-// and the search for a stack's home have their own ways around, and need to know who is silent.
+// Detour sends new streams and calls to a node by way of another, until the node answers directly, the other
+// is gone, or nothing has used the detour for the idle time. Messages stay direct, since Raft has its own way around.
 func (t *Transport) Detour(to, via ID) {
 	if via == 0 || via == to || via == t.opts.Self || to == t.opts.Self {
 		return
@@ -139,7 +138,7 @@ func (t *Transport) serveRelay(s *stream) {
 	_ = s.Close()
 }
 
-// AwaitRelays returns once no other node's stream goes by way of this one, or ctx has ended.
+// AwaitRelays returns once no other node's stream or call goes by way of this one, or ctx has ended.
 func (t *Transport) AwaitRelays(ctx context.Context) {
 	for t.relayed.Load() > 0 && wait.For(ctx, 10*time.Millisecond) {
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -135,4 +136,31 @@ func TestADetourEndsWithEitherNodeOnIt(t *testing.T) {
 
 	require.NoError(t, via.Close())
 	require.Eventually(t, func() bool { return a.FirstHop(b.Self()) == b.Self() }, 20*time.Second, time.Millisecond)
+}
+
+func TestACallGoesAroundACutLinkAndRunsOnce(t *testing.T) {
+	t.Parallel()
+	a, b, via, _ := cutTrio(t)
+	var runs atomic.Int32
+	peer.Handle(b, "who", func(_ context.Context, from peer.ID, fails bool) (peer.ID, error) {
+		if runs.Add(1); fails {
+			return 0, os.ErrNotExist
+		}
+		return from, nil
+	})
+	a.Detour(b.Self(), via.Self())
+	from, err := peer.Call[peer.ID](t.Context(), a, b.Self(), "who", false)
+	require.NoError(t, err)
+	require.Equal(t, a.Self(), from)
+	_, err = peer.Call[peer.ID](t.Context(), a, b.Self(), "who", true)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NotErrorIs(t, err, peer.ErrUnreachable)
+	require.EqualValues(t, 2, runs.Load())
+
+	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.Error(t, a.Ping(brief, b.Self()), "a ping tells of the link itself")
+	require.NoError(t, b.Close())
+	_, err = peer.Call[peer.ID](t.Context(), a, b.Self(), "who", false)
+	require.ErrorIs(t, err, peer.ErrUnreachable)
 }

@@ -3,8 +3,11 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"net"
+	"slices"
 	"sync"
+	"time"
 
 	"tidewell/internal/duplex"
 	"tidewell/internal/wait"
@@ -18,8 +21,8 @@ func (Addr) Network() string  { return "peer" }
 func (a Addr) String() string { return a.Node.String() }
 
 // Dial opens a stream to a service of a node, which may be this one. The context
-// bounds the dial only. The stream has CloseWrite. It does not notice a silent
-// node by itself: set deadlines, or use WhileAnswering.
+// bounds the dial only. The stream has CloseWrite. It ends by itself only if
+// the node's machine is lost: for a silent node set deadlines, or use WhileAnswering.
 func (t *Transport) Dial(ctx context.Context, to ID, service string) (net.Conn, error) {
 	addr := ""
 	if to == t.opts.Self {
@@ -133,13 +136,36 @@ type stream struct {
 
 func (t *Transport) newStream(tc *tls.Conn, peer ID) *stream {
 	s := &stream{secureConn: tc, t: t, peer: peer}
+	duplex.ProbeWhenIdle(s)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.streams[s] = struct{}{}
+	if !t.watchesStreams {
+		t.watchesStreams = true
+		go t.endLostStreams()
+	}
 	if t.ctx.Err() != nil {
 		_ = tc.NetConn().Close()
 	}
 	return s
+}
+
+// endLostStreams returns when there are no streams. TCP would take a quarter of an hour, and a WebSocket keep its app awake.
+func (t *Transport) endLostStreams() {
+	const look = 2 * time.Second
+	for more := true; more && wait.For(t.ctx, look); {
+		t.mu.Lock()
+		streams := slices.Collect(maps.Keys(t.streams))
+		more = len(streams) > 0
+		t.watchesStreams = more
+		t.mu.Unlock()
+		for _, s := range streams {
+			if duplex.IsLost(s) {
+				duplex.ResetOnClose(s, true)
+				_ = s.Close()
+			}
+		}
+	}
 }
 
 func (s *stream) RemoteAddr() net.Addr { return Addr{s.peer} }

@@ -85,7 +85,7 @@ type Transport struct {
 	cancel    context.CancelFunc
 	ready     atomic.Bool
 	strangers atomic.Int32 // see maxStrangers
-	relayed   atomic.Int32 // streams that are being passed on
+	relayed   atomic.Int32 // streams and calls that are being passed on
 
 	channels sync.Map // name -> func(ID, []byte)
 	handlers sync.Map // name -> handler
@@ -100,6 +100,8 @@ type Transport struct {
 	current map[ID]*conn // where new traffic to a node goes
 	conns   map[*conn]struct{}
 	streams map[*stream]struct{}
+	// watchesStreams says that endLostStreams runs.
+	watchesStreams bool
 }
 
 // New starts serving on opts.Listener.
@@ -121,6 +123,7 @@ func New(opts Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.ready.Store(!opts.Starting)
 	Handle(t, pingCall, func(context.Context, ID, struct{}) (bool, error) { return t.ready.Load(), nil })
+	Handle(t, relayCall, t.serveRelayedCall)
 	go t.acceptLoop()
 	return t, nil
 }
@@ -164,7 +167,7 @@ const pingCall = "peer.ping"
 // Ping returns nil if the node is up and serving. It fails at once if the node's
 // process is gone; give ctx a deadline for one that is paused or cut off.
 func (t *Transport) Ping(ctx context.Context, id ID) error {
-	ready, err := Call[bool](ctx, t, id, pingCall, struct{}{})
+	ready, err := CallDirect[bool](ctx, t, id, pingCall, struct{}{})
 	if err == nil && !ready {
 		return unreachable(id, errStarting)
 	}

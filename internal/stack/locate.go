@@ -108,7 +108,7 @@ type view struct {
 
 // Locate runs Manager.Locate on a node.
 func Locate(ctx context.Context, peers *peer.Transport, node peer.ID, ask Ask) (Answer, error) {
-	return peer.Call[Answer](ctx, peers, node, locateCall, ask)
+	return peer.CallDirect[Answer](ctx, peers, node, locateCall, ask)
 }
 
 // Locate finds the stack's home and wakes the part there. Any replica can be

@@ -121,7 +121,7 @@ func (m *Manager) relayTo(ctx context.Context, node peer.ID, request relay, pati
 		cancel(peer.ErrUnreachable)
 	}()
 	request.Ask = request.Ask.timed()
-	got, err := peer.Call[reply](call, m.Peers, node, relayCall, request)
+	got, err := peer.CallDirect[reply](call, m.Peers, node, relayCall, request)
 	if err != nil && ctx.Err() == nil && call.Err() != nil {
 		return reply{}, context.Cause(call)
 	}

@@ -106,7 +106,7 @@ func (d *Directory) try(ctx context.Context, node peer.ID, req request, news cha
 			tell(calling, attempt{node: node, stalled: true, slow: time.Since(asked) >= quorumPatience})
 		}
 	}()
-	reply, err := peer.Call[reply](ctx, d.members.Peers, node, serveCall, req)
+	reply, err := peer.CallDirect[reply](ctx, d.members.Peers, node, serveCall, req)
 	answered()
 	<-watched
 	tell(ctx, attempt{node: node, reply: reply, err: err})

@@ -24,7 +24,7 @@ func (d *Directory) ask(ctx context.Context, req request) (reply, error) {
 			d.stalls(calling, gateway, req)
 			cancel()
 		}()
-		r, err := peer.Call[reply](calling, d.members.Peers, gateway, gatewayCall, req)
+		r, err := peer.CallDirect[reply](calling, d.members.Peers, gateway, gatewayCall, req)
 		if cancel(); err == nil {
 			return r, nil
 		}

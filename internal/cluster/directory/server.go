@@ -94,7 +94,7 @@ func (s *server) serve(ctx context.Context, _ peer.ID, req request) (reply, erro
 		if answersPing(ctx, s.peers, leader) {
 			req.Relayed = true
 			// It may fail because that node leads no more, or has left the shard.
-			if r, err := peer.Call[reply](ctx, s.peers, leader, serveCall, req); err == nil || ctx.Err() != nil {
+			if r, err := peer.CallDirect[reply](ctx, s.peers, leader, serveCall, req); err == nil || ctx.Err() != nil {
 				return r, err
 			}
 		}

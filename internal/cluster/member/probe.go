@@ -163,7 +163,7 @@ func (p *prober) probe(id peer.ID) {
 	ctx, cancel := context.WithTimeout(p.ctx, 2*time.Second)
 	defer cancel()
 	ours, sent := p.statusFor(id), time.Now()
-	theirs, err := peer.Call[status](ctx, p.Peers, id, probeCall, ours)
+	theirs, err := peer.CallDirect[status](ctx, p.Peers, id, probeCall, ours)
 	if err == nil {
 		p.trips.note(id, theirs.Timing, time.Since(sent))
 		p.identity.witness(id, theirs.Counter)

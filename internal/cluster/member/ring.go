@@ -179,7 +179,7 @@ func (l *List) LoadOf(id peer.ID) Load { return l.firstHand(id).load }
 func (l *List) Refresh(ctx context.Context, id peer.ID) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if theirs, err := peer.Call[status](ctx, l.Peers, id, probeCall, l.statusFor(id)); err == nil && theirs.Load != nil {
+	if theirs, err := peer.CallDirect[status](ctx, l.Peers, id, probeCall, l.statusFor(id)); err == nil && theirs.Load != nil {
 		l.noteProbe(id, theirs.Load)
 	}
 }
