@@ -2,6 +2,16 @@
 groups:
   - name: tidewell
     rules:
+      - alert: TidewellUnseen
+        # The other rules are silent without a scrape. A job is Tidewell's by its name, by its last series, or since this has begun for it.
+        expr: |
+          avg by (job) (up) <= 0.5
+          and on (job) (up{job=~"(?i).*tidewell.*"} or last_over_time(tidewell_nodes[30m]) or ALERTS{alertname="TidewellUnseen"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Half of the nodes or more give no metrics. They are down or cut off, have lost their quorum, or the metrics token is gone.
+
       - alert: TidewellSlowWakes
         # Over 1% above the bucket of 500 ms is a p99 above it. A quiet cluster needs three, so that one slow wake pages nobody.
         expr: |

@@ -54,3 +54,26 @@ func TestDoctorNamesWhatIsMissing(t *testing.T) {
 	require.Error(t, err)
 	require.Regexp(t, `(?s)not root.*redis-server`, string(out))
 }
+
+func TestAnUpgradeOfThePackageAsksNothingAndKeepsTheFlags(t *testing.T) {
+	t.Parallel()
+	dir := harness.TempDir(t)
+	// The earlier packages had the flags as a conffile. The scripts are left out, since they would restart this machine's node.
+	upgrade := exec.CommandContext(t.Context(), "bash", "-ec", `
+		mkdir -p old root/var/lib/dpkg/{info,updates}
+		git -C "$0" archive 53947997 packaging docs CHANGELOG.md | tar -x -C old
+		install() {
+			"$1/packaging/build-deb" /bin/true whole.deb
+			dpkg-deb -R whole.deb "$2" && rm "$2"/DEBIAN/{postinst,prerm} && dpkg-deb -b "$2" "$2.deb"
+			dpkg --root root --log /dev/null --refuse-all --force-depends --install "$2.deb"
+		}
+		install old earlier
+		echo 'TIDEWELL_FLAGS="--name mine"' > root/etc/default/tidewell
+		install "$0" later
+		grep mine root/etc/default/tidewell`)
+	repository, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	upgrade.Args, upgrade.Dir = append(upgrade.Args, repository), dir
+	out, err := upgrade.CombinedOutput()
+	require.NoError(t, err, "%s", out)
+}

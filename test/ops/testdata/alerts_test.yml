@@ -38,3 +38,18 @@ tests:
       - expr: count by (job) (ALERTS{alertstate="firing"})
         eval_time: 180m
         exp_samples: [{labels: '{job="ill"}', value: 10}]
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gone", instance="a"}', values: 1x9 0x170}
+      - {series: 'tidewell_nodes{job="gone", instance="a"}', values: 1x9 stale}
+      - {series: 'up{job="tidewell-without-token", instance="a"}', values: 0x180}
+      - {series: 'up{job="some-other-program", instance="a"}', values: 0x180}
+      - {series: 'up{job="tidewell", instance="a"}', values: 1x180}
+      - {series: 'up{job="tidewell", instance="b"}', values: 1x180}
+      - {series: 'up{job="tidewell", instance="c"}', values: 0x180}
+      - {series: 'tidewell_requests_total{job="tidewell", outcome="forwarded"}', values: 0+10x180}
+      - {series: 'tidewell_requests_total{job="tidewell", outcome="suspended"}', values: 0+1000x180}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing"})
+        eval_time: 180m
+        exp_samples: [{labels: '{job="gone"}', value: 1}, {labels: '{job="tidewell-without-token"}', value: 1}]
