@@ -40,7 +40,10 @@ func TestDashboardForCustomers(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	signUp(c, "other").Deploy("others-site", siteFolder(t))
-	for name, test := range map[string]func(*testing.T, *harness.Cluster){"looking": aCustomerLooks, "acting": aCustomerActsByKeyboardOnAPhone, "the operator": theOperatorLooksAtACustomersApp} {
+	for name, test := range map[string]func(*testing.T, *harness.Cluster){
+		"looking": aCustomerLooks, "acting": aCustomerActsByKeyboardOnAPhone, "the operator": theOperatorLooksAtACustomersApp,
+		"offline": aWarningEndsWithItsCause, "in turn": aCustomerFollowsAnother,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, c.With(t))
@@ -102,10 +105,7 @@ func aCustomerLooks(t *testing.T, c *harness.Cluster) {
 
 	b.evaluate(`window.wasSignedIn = true`)
 	admin.Tidewell("tokens", "revoke", "bob")
-	c.Eventually("the page is loaded anew", func() bool {
-		fresh, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`!window.wasSignedIn && document.readyState == "complete"`))
-		return err == nil && fresh
-	})
+	b.awaitReload()
 	b.shows("#problem", "wrong or revoked")
 	require.NotContains(t, b.evaluate(`document.body.textContent`), "acme")
 
@@ -119,6 +119,13 @@ func aCustomerLooks(t *testing.T, c *harness.Cluster) {
 	b.evaluate(`$("#restart").click()`) // hidden, so that the API alone stands in the way
 	b.click("#proceed")
 	b.shows("#confirm .failed", "it has the role read")
+}
+
+func (b tab) awaitReload() {
+	b.c.Eventually("the page is loaded anew", func() bool {
+		fresh, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`!window.wasSignedIn && document.readyState == "complete"`))
+		return err == nil && fresh
+	})
 }
 
 func (b tab) awaitRefreshes() {

@@ -120,7 +120,7 @@ export async function act(action, app, to) {
   }
   const [verb, target, makePlan] = ACTIONS[action];
   const own = (current = {});
-  byId("confirm-title").textContent = `${verb} ${app.name}${target(to)}`;
+  byId("confirm-title").textContent = `${verb} ${app.name}${target(to)}${app.account ? ` (account ${app.account})` : ""}`;
   show([said("Finding out what this would do…")], "Cancel");
   const plan = await makePlan(app.name, to).catch((/** @type {Error} */ error) => error);
   if (current !== own || !dialog.open) return false;

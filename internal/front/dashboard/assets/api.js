@@ -1,12 +1,15 @@
 // @ts-check
 // Keeps the token for this tab, and calls the API with it.
 
+const BAD_TOKEN = "That token is wrong or revoked, or has expired.";
+
 export let answeredAt = 0;
 
 export const hasToken = () => Boolean(sessionStorage.token);
 
 /** @param {string} token */
 export function signIn(token) {
+  if (/\p{Cc}/u.test(token)) return signOut(BAD_TOKEN); // no header can carry it
   sessionStorage.token = token;
   sessionStorage.removeItem("farewell");
 }
@@ -49,6 +52,6 @@ export async function call(path, options) {
   const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : { error: await response.text() };
   if (response.ok) return body;
   const refusal = new Refusal(response.status, body);
-  if (response.status === 401 && given && given === sessionStorage.token) signOut(refusal.message);
+  if (response.status === 401 && given && given === sessionStorage.token) signOut(BAD_TOKEN);
   throw refusal;
 }

@@ -22,10 +22,18 @@ import { waterfall } from "./waterfall.js";
 const PAGE = 25;
 const USAGE_MS = 60000;
 
-const chosenName = () => location.hash.slice(1);
-
 /** @type {Caller | undefined} */
 let caller;
+
+const chosenName = () => (caller ? location.hash.slice(1) : "");
+
+/** The tab's history outlasts a sign-in. So each entry notes whose it is, and another's loses its app's name. */
+function claimAddress() {
+  if (!caller) return;
+  const account = caller.account ?? "";
+  history.replaceState({ account }, "", history.state && history.state.account !== account ? location.pathname : location.href);
+}
+
 /** @type {any} the status of the app in the panel, once that has come */
 let opened;
 
@@ -43,6 +51,7 @@ async function showCaller(get) {
   });
   if (JSON.stringify(now) === JSON.stringify(caller)) return;
   caller = now;
+  claimAddress();
   document.body.classList.toggle("operator", !now.account);
   update(byId("who"), now.account ? [`${now.token}, role ${now.role} `, now.suspended ? badge("suspended") : ""] : []);
   for (const part of document.querySelectorAll("[data-needs]")) part.toggleAttribute("hidden", !may(part.getAttribute("data-needs") ?? ""));
@@ -185,6 +194,7 @@ function showFreshness() {
   byId("sign-in").hidden = hasToken();
   byId("sign-out").hidden = !hasToken();
   byId("cluster").hidden = byId("age").hidden = !caller;
+  byId("signing-in").hidden = !hasToken() || Boolean(caller);
   for (const view of views) view.markIfStale();
   update(byId("age"), [`Updated ${Math.floor(Math.max(...views.map((view) => view.liveAge())) / 1000)} s ago`]);
   update(byId("problem"), [hasToken() ? (views.find((view) => view.problem)?.problem ?? "") : (sessionStorage.farewell ?? "")]);
@@ -197,6 +207,7 @@ function turnTo(ends) {
 }
 
 function openPanel() {
+  claimAddress();
   closePanel("Loading…");
   panel.refresh();
   byId("app").hidden = !chosenName();
@@ -209,6 +220,7 @@ byId("sign-in").addEventListener("submit", (event) => {
   signIn(input("token").value.trim());
   input("token").value = "";
   identity.restart();
+  showFreshness();
 });
 byId("sign-out").addEventListener("click", () => {
   history.replaceState(null, "", location.pathname);

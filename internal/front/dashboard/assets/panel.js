@@ -23,7 +23,9 @@ function facts(status) {
   ];
   /** @type {[string, Node | string | undefined][]} */
   const all = [
-    ["URL", status.url], ["Release", `v${status.version}`], ["Suspended", status.suspension && "by the operator, so nothing wakes or changes it"],
+    ["URL", status.url], ["Account", status.account], ["Release", `v${status.version}`],
+    ["Fork of", status.origin?.parent], ["Expires", status.origin?.expires && new Date(status.origin.expires).toLocaleString()], ["Turned off", status.off?.join(", ")],
+    ["Suspended", status.suspension && "by the operator, so nothing wakes or changes it"],
     ["Failing because", status.failure], ["Warning", warnings.filter(Boolean).join("; ")], ["Behind", status.behind?.join(", ")],
     ["Short of disk", status.short?.join(", ")],
     ["Woken by", [status.woken_by, status.woken_by_request].filter(Boolean).join(" ")], ["Awake because", status.awake_because],
@@ -64,7 +66,7 @@ export function showPanel(status, wakes) {
   update(byId("app-missing"), []);
   update(byId("app-facts"), facts(status).flatMap(([term, fact]) => (fact ? [html("dt", { "data-key": term }, term), html("dd", { "data-key": term }, fact)] : [])));
   const mayBeOld = lastWake && !(lastWake.epoch >= status.epoch); // nodes of an earlier release give no epoch
-  update(byId("app-wake-title"), [mayBeOld ? "An earlier wake. A later one may be missing, if its node is away or has restarted" : "Last wake"]);
+  update(byId("app-wake-title"), [mayBeOld ? "An earlier wake: the last that the nodes remember" : "Last wake"]);
   update(byId("app-wake"), [lastWake ? waterfall(lastWake) : note(NO_WAKE)]);
   update(byId("app-latency"), wakeTimes(wakes));
   byId("app-body").hidden = byId("app-details").hidden = false;

@@ -1,6 +1,6 @@
 // @ts-check
 // Keeps parts of the page fresh, and says when they are not.
-import { answeredAt, call, hasToken } from "./api.js";
+import { Refusal, answeredAt, call, hasToken } from "./api.js";
 import { byId } from "./dom.js";
 
 /** @typedef {(path: string) => Promise<any>} Get */
@@ -59,6 +59,7 @@ export class View {
     this.#latest.abort();
     const { signal } = (this.#latest = new AbortController());
     if (!this.isWanted()) return View.onSettled();
+    let gap = this.gap();
     if (!document.hidden || !this.isPolled()) {
       const patience = AbortSignal.timeout(PATIENCE_MS);
       try {
@@ -67,9 +68,10 @@ export class View {
       } catch (error) {
         if (signal.aborted) return;
         this.problem = explain(/** @type {Error} */ (error), patience.aborted);
+        if (!(error instanceof Refusal) || error.status >= 500) gap = LIVE_MS; // or the warning would outlast its cause
       }
     }
     View.onSettled();
-    if (this.isPolled()) setTimeout(() => signal.aborted || this.refresh(), this.gap());
+    if (gap < Infinity) setTimeout(() => signal.aborted || this.refresh(), gap);
   }
 }
