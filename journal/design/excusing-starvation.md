@@ -25,7 +25,17 @@ A second counts if some task waited for half of it or more, and then only for th
 | The kernel's `full`, in which all tasks wait | It misses one starved node among running ones, which is what the bugs are about |
 | Subtract the time lost from a failed call too | A failure has no margin. Half is a judgement, and no measurement |
 
-**Left.** The run's own load counts: on two cores its seconds read 25 to 97%. And `wake-time` still cannot fail a test, since its bug takes no starvation.
+### Three bounds
+
+A second reading found that this could still hide much: on two cores the run's own load made its seconds read 25 to 97%, lateness had no ceiling, and any quick 502 in a starved second passed.
+
+- **A wait for processors counts only by the share of the run's cores that others took,** the host's steal included. That is the cores' busy time, less the group's own. So a run that swamps its cores by itself has no excuse.
+- **Nothing that is over 10 s late is excused.**
+- **No 502 is.**
+
+We thought of counting a second only if others took half of the cores. Two runs share a lane, and so each would sit on that edge.
+
+**Left.** Waits for a disk still count whoever caused them, since the kernel counts no bytes for a group without controllers. And `wake-time` still cannot fail a test, since its bug takes no starvation.
 
 ## Runs under the rule
 
