@@ -79,19 +79,19 @@ func (m *Manager) historyDisks(replicas []peer.ID) room.Disks {
 // HistoryRoom returns what a stack's points may take. The disks have a say only over the automatic ones.
 func (m *Manager) HistoryRoom(id app.ID, state ledger.State) ledger.Room {
 	replicas, own, data := m.Replicas(id), state.LargestDiskBytes(), state.HeldBytes()
-	free, automatic, forArchive, atRest := m.historyDisks(replicas).Least(volume.Unlimited), own, own, own
-	if free < volume.Unlimited {
-		forArchive, atRest = min(own, room.ForArchive(data, free)), min(own, room.ForArchiveAtRest(free))
-	}
+	free := m.historyDisks(replicas).Least(volume.Unlimited)
+	space := ledger.Room{Bytes: own, AutomaticBytes: own, BundleBytes: m.Bundles.SizeOfAll}
 	if room.IsShort(data, free) {
-		automatic = 0
+		space.AutomaticBytes, space.IsBelowFloor = 0, room.IsBelowFloor(data, free)
+		space.SmallBytes = min(own, room.ForSmallHistory(data, free, m.Groups.Count()))
+		space.ArchiveBytes, space.RestingBytes = min(own, room.ForArchive(data, free)), min(own, room.ForArchiveAtRest(free))
 	} else if room.IsTight(data, free) || m.mostAreCramped(replicas) {
-		automatic = min(automatic, room.TightHistoryBytes)
+		space.AutomaticBytes = min(own, room.TightHistoryBytes)
 	}
 	if failpoint.Removed(failpoint.Rank) {
-		own = automatic
+		space.Bytes = space.AutomaticBytes
 	}
-	return ledger.Room{Bytes: own, AutomaticBytes: automatic, ArchiveBytes: forArchive, RestingBytes: atRest, BundleBytes: m.Bundles.SizeOfAll}
+	return space
 }
 
 func (m *Manager) mostAreCramped(replicas []peer.ID) bool {

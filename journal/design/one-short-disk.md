@@ -87,7 +87,6 @@ The run also showed a warning for each call to a paused replica, 80 a second. Th
 
 ## What is left
 
-- Two short disks of one app still drop points that hold next to nothing.
 - One release can take an outvoted disk down to 32 MiB, if it had over 256 MiB when the files began to arrive.
 - A replica that can never fit tries a whole copy about once a minute.
 - A save that does not fit takes the last byte of the disk for a moment, in which another replica's write can fail.

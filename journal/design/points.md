@@ -81,8 +81,8 @@ Points can go sooner for lack of room. The disk that counts is the replicas' ful
 | They hold more old data and releases than the largest `--disk` in their time, not counting rewinds' points, those of the last two restores, and those of earlier restores until they fill another `--disk` | Automatic points, then marks, the oldest first |
 | There are over 200 points, or they name over 20 releases besides the last 10 | Automatic points but the latest, then the oldest of the rest, which the verb that crowds them out names |
 | Most replicas' nodes [take no new replica](../../docs/cluster.md#repair-drain-and-rebalancing), or the disk has less free than twice the app's data and 512 MiB | The oldest automatic points, down to 64 MiB |
-| The disk has less than half of that free | All automatic points but the two or three that the archive needs, and `mark` and `rewind` are refused |
-| It is within 32 MiB of [refusing overwrites](../../docs/volume.md#when-it-is-full): 96 to 288 MiB are free | Those too. With an archive, a sleep still makes one that lasts until the next wake, while 32 MiB are free |
+| The disk has less than half of that free | Automatic points beyond [a small share](../bugs/fixed/short-disks-drop-small-points.md), but the two or three that the archive needs, and `mark` and `rewind` are refused |
+| It is within 32 MiB of [refusing overwrites](../../docs/volume.md#when-it-is-full): 96 to 288 MiB are free | Those too, once they hold 16 MiB, or a quarter of what is free beyond 32 MiB |
 
 All points are automatic but marks, `before restore`, which counts as one, and the two of a rewind. **No shortage of a disk drops those:** [writes are refused](../../docs/volume.md#when-it-is-full) instead.
 To give their room back, deploy with a shorter `--history`, or with `none`.

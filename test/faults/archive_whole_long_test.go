@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/front/client"
-	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -50,7 +49,7 @@ func TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived(t *testing.T) {
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(t, err)
 	after := c.Status("shop").Archive.Point
-	known.Bug(t, "short-disk-holds-archive-back", func(t known.T) { require.Greater(t, after, before) })
+	require.Greater(t, after, before)
 }
 
 func TestAPointForTheArchiveRefusesNoUpdateOnAnAllButFullDisk(t *testing.T) {

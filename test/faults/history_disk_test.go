@@ -106,3 +106,30 @@ func TestWhatAShortDiskStillTakesIsArchived(t *testing.T) {
 	c.Tidewell("run", "shop", "ls", "/data/c", "/data/d")
 	require.Equal(t, "six", c.Tidewell("run", "shop", "sh", "-c", "uniq /data/e"))
 }
+
+func TestAShortDiskKeepsSmallPointsUntilTheyWouldCostAWrite(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	n := c.Nodes[0]
+	changeDisk(t, c, n, "-t", "tmpfs", "-o", "size=700m", "tmpfs")
+	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start")
+	overwrite := func(blocks int) []client.Point {
+		c.Tidewell("run", "shop", "sh", "-c", fmt.Sprintf("dd if=/dev/urandom of=/data/file bs=64K count=%d iflag=fullblock conv=notrunc,fsync", blocks))
+		c.Sleep("shop")
+		history, err := c.API(n).History(c.Context(), "shop")
+		require.NoError(t, err)
+		return history.Points
+	}
+	overwrite(480)
+	before := overwrite(1)
+	require.Greater(t, len(before), 1)
+
+	leaveFree(t, n.Dir, 60<<20) // where the disk refuses to overwrite what a mark has
+	awaitShort(c, "shop", n.Name)
+	c.Eventually("the disk's room is known", func() bool {
+		history, err := c.API(n).History(c.Context(), "shop")
+		return err == nil && history.ShortOfDisk
+	})
+	require.Len(t, overwrite(1), len(before))
+	require.Less(t, len(overwrite(480)), len(before))
+}

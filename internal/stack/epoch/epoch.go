@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/group"
+	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"
 )
 
@@ -47,6 +48,9 @@ type Epoch struct {
 	ctx    context.Context
 	mounts map[app.Part]*lazyMount // the map itself never changes
 	draft  draft
+
+	grant         volume.Grant
+	renewingGrant sync.Mutex
 
 	wanted  atomic.Bool // Claim has begun
 	opening sync.Mutex  // guards log until then
@@ -85,6 +89,7 @@ func New(ctx context.Context, node Node, id app.ID, bid Bid) *Epoch {
 		Bid: bid, ID: id, node: node, ctx: ctx, claimed: make(chan struct{}),
 		mounts: map[app.Part]*lazyMount{app.Web: {}, app.DB: {}, app.Cache: {quotaBytes: service.RedisVolumeBytes}},
 	}
+	e.grant.Renew = e.renewGrant
 	e.Unwell.Store(bid.Before.Unwell)
 	e.Pool = upstream.NewPool(func(ctx context.Context) (net.Conn, error) { return e.Running().Dial(ctx, app.Web) })
 	return e

@@ -14,12 +14,8 @@ import (
 	"tidewell/internal/wait"
 )
 
-const (
-	// pointAfter is how long a write waits for a point, and roomLook how often the history's room is checked meanwhile.
-	pointAfter, roomLook = time.Minute, 2 * time.Second
-	// A stack that can only be uploaded whole waits between two uploads, since each copy stays for a day.
-	wholeUploadGapPerMiB, longestWholeUploadGap = 8 * time.Second, 6 * time.Hour
-)
+// pointAfter is how long a write waits for a point, and roomLook how often the history's room is checked meanwhile.
+const pointAfter, roomLook = time.Minute, 2 * time.Second
 
 // Why no point is made.
 var (
@@ -145,28 +141,15 @@ func (e *Epoch) planEditWhile(sealing bool, cause app.Cause, label string) (_ *l
 		outlived = ledger.NotForArchive(state.History.Points, bases)
 		overdue = true
 	}
-	space := e.node.HistoryRoom(state)
-	short := space.AutomaticBytes == 0
-	if short && archived {
-		space.AutomaticBytes = space.ArchiveBytes
-	}
-	if sealing && archived && space.AutomaticBytes == 0 { // until dropRestingPoints
-		if space.AutomaticBytes = space.RestingBytes; !wholeUploadIsDue(state, e.now()) {
-			cause = ""
-		}
-	}
-	excess, bytes, err := e.tenure.Machine().Fit(state, space)
+	fitted, err := e.fit(state, sealing)
 	if err != nil {
 		return nil, err
 	}
-	if short {
-		excess = append(excess, ledger.Unneeded(state.History.Points, bases)...)
-	}
-	edit := ledger.Edit{Bytes: bytes}
+	excess, edit := fitted.excess, ledger.Edit{Bytes: fitted.bytes}
 	if archived {
 		edit.Offered = state.History.NextOffered(bases)
 	}
-	if space.AutomaticBytes == 0 || short && !cause.IsRoutine() {
+	if fitted.takesNone || fitted.isShort && !cause.IsRoutine() {
 		refusal = ErrNoHistoryRoom
 	} else if cause != "" {
 		edit.Add = ledger.Point{UnixMS: e.now().UnixMilli(), Cause: cause, Label: label}
@@ -222,21 +205,4 @@ func (e *Epoch) editAtSeal() *ledger.Edit {
 	}
 	edit, _ := e.planEditWhile(true, cause, "")
 	return edit
-}
-
-// wholeUploadIsDue counts from when the point of the last one had to go.
-func wholeUploadIsDue(state ledger.State, now time.Time) bool {
-	gap := time.Duration((state.DataBytes+state.DBBytes)>>20) * wholeUploadGapPerMiB
-	return now.Sub(time.UnixMilli(state.History.Squeeze.UnixMS)).Abs() >= min(gap, longestWholeUploadGap)
-}
-
-// dropRestingPoints precedes a mount, whose overwrites they would have refused. After a failure followWrites tries again.
-func (e *Epoch) dropRestingPoints(store *volume.Store) {
-	if _, archived := e.node.ArchiveBases(); !archived || e.node.HistoryRoom(e.State()).ArchiveBytes > 0 {
-		return
-	}
-	if edit, _ := e.planEdit("", ""); edit != nil && !e.isRewinding() {
-		<-e.tenure.Append(ledger.Record{Kind: ledger.KindPoint, History: edit}) //nolint:errcheck // followWrites tries again
-	}
-	_ = store.Sweep()
 }

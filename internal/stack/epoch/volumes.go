@@ -75,13 +75,12 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 			e.leaveFailedReplica(err)
 			return "", err
 		}
-		e.dropRestingPoints(store)
 		lazy.quotaBytes = cmp.Or(lazy.quotaBytes, quotaBytes)
 		opts := volume.MountOptions{
 			Unlisted: service.StagingFolder, OnDiskFull: func() { lazy.refusedAt.Store(new(time.Now())) },
 
 			Dir: fmt.Sprintf("%s.%d.%s", e.ID, e.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
-			DiskFree: e.node.DiskFree, OwnDiskFree: e.node.OwnDiskFree,
+			DiskFree: e.node.DiskFree, OwnDiskFree: e.node.OwnDiskFree, Grant: &e.grant,
 			OnLoss: func(err error) { e.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
 		if part != app.Web {

@@ -14,10 +14,14 @@ type Room struct {
 	Bytes int64
 	// AutomaticBytes is what the disks can spare for automatic points, beyond all others. With none, a disk is short.
 	AutomaticBytes int64
+	// SmallBytes is what they may take even of a short disk.
+	SmallBytes int64
 	// ArchiveBytes is what a short disk can still spare for the points that the archive needs.
 	ArchiveBytes int64
 	// RestingBytes is the same while nothing can be overwritten.
 	RestingBytes int64
+	// IsBelowFloor says that both come out of the disk's margin.
+	IsBelowFloor bool
 	// BundleBytes returns what some releases' files take together.
 	BundleBytes func(digests []string) int64
 }

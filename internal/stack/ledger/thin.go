@@ -133,4 +133,7 @@ func (s State) HistoryIsOverdue(now time.Time) bool {
 }
 
 // MayExceed reports whether the points were so large, when last counted, that some may have to go.
-func (h History) MayExceed(room Room) bool { return h.Bytes > 0 && h.mayExceed(room, h.Bytes) }
+func (h History) MayExceed(room Room) bool {
+	room.AutomaticBytes = cmp.Or(room.AutomaticBytes, room.SmallBytes)
+	return h.Bytes > 0 && h.mayExceed(room, h.Bytes)
+}

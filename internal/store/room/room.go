@@ -3,9 +3,9 @@
 // What can be made again goes first, and confirmed data never:
 //
 //  1. [IsTight]: an app's automatic points shrink to [TightHistoryBytes].
-//  2. [IsShort]: they go, but [ForArchive], passing work ends, and new marks, rewinds and forks are refused.
+//  2. [IsShort]: they go, but [ForSmallHistory] and [ForArchive], passing work ends, and new marks, rewinds and forks are refused.
 //  3. [ToGrow]: volumes stop growing, the largest first.
-//  4. [ToUnshare]: blocks that a point or a fork also has can no longer be overwritten.
+//  4. [ToUnshare]: blocks that a mark or a fork also has can no longer be overwritten.
 //
 // These go by a stack's fullest disk, unless a quorum of the others can [Disks.Outvote] it.
 package room
@@ -25,6 +25,10 @@ const (
 	smallVolumeBytes = 64 << 20
 	// archiveSlackBytes is for what is overwritten before a point that has lost its room is dropped.
 	archiveSlackBytes = 32 << 20
+	// belowFloorBytes is the most that an app's points take of the margin.
+	belowFloorBytes = 16 << 20
+	// allSmallHistoriesBytes is shared out evenly among a short disk's groups.
+	allSmallHistoriesBytes = 128 << 20
 	// spentSlackBytes is for what an app writes while it leaves its home.
 	spentSlackBytes = 32 << 20
 )
@@ -58,9 +62,19 @@ func ToUnshare(usedBytes, freeBytes int64) int64 {
 	return freeBytes - min(max(usedBytes, smallVolumeBytes), marginBytes)
 }
 
-// ForArchive returns what the points that the archive needs may take of a short disk. They go well before they would cost a write.
+// ForArchive returns what the points that the archive needs may take of a short disk. They go before they would cost a write.
 func ForArchive(dataBytes, freeBytes int64) int64 {
-	return ForArchiveAtRest(ToUnshare(dataBytes, freeBytes))
+	return max(ForArchiveAtRest(ToUnshare(dataBytes, freeBytes)), min(ForArchiveAtRest(freeBytes)/2, belowFloorBytes))
+}
+
+// IsBelowFloor reports whether points could be overwritten only by a grant.
+func IsBelowFloor(dataBytes, freeBytes int64) bool {
+	return ForArchiveAtRest(ToUnshare(dataBytes, freeBytes)) == 0
+}
+
+// ForSmallHistory returns what any app's automatic points may take of a short disk with so many groups. To drop them would free next to nothing.
+func ForSmallHistory(dataBytes, freeBytes int64, groups int) int64 {
+	return min(ForArchive(dataBytes, freeBytes), allSmallHistoriesBytes/int64(max(groups, 1)))
 }
 
 // ForArchiveAtRest is ForArchive for a sleeping app, which overwrites nothing.

@@ -13,7 +13,8 @@ const (
 	hole     blockState = iota // nothing
 	reserved                   // quota, but no disk: it is all zeros
 	stored
-	shared // stored, and a point or another volume has it too, so to overwrite it takes disk
+	shared  // stored, and another volume has it too, so to overwrite it takes disk
+	inPoint // likewise, but only points have it too
 )
 
 // blockStates describes the blocks from first up to end.
@@ -46,7 +47,9 @@ func (f *fileSystem) blockStates(n *node, first, end uint64) ([]blockState, erro
 	return states, f.store.view(func(st *state) error {
 		for i, p := range pointers {
 			if _, inOverlay := n.pendingBlock(first + uint64(i)); !inOverlay && states[i] == stored && st.file.Shares(p) {
-				states[i] = shared
+				if states[i] = inPoint; st.file.IsOnLoan(p) {
+					states[i] = shared
+				}
 			}
 		}
 		return nil

@@ -52,6 +52,8 @@ type MountOptions struct {
 	OwnDiskFree func() int64
 	// OnDiskFull, which may be nil, is told of each change that a disk, and not the quota, had no room for. It must not call the mount.
 	OnDiskFull func()
+	// Grant may be nil.
+	Grant *Grant
 	// Overdraft makes this a database's volume; see cache.go.
 	Overdraft Overdraft
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.

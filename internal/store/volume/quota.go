@@ -144,13 +144,17 @@ func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirt
 	} else if f.cachesWrites() && unshare < int64(len(states))*blockBytes {
 		unshare += f.allowance(n.growthTo(n.size))
 	}
+	granted := f.opts.Grant.left()
 	for i, state := range states {
-		if state == shared {
-			if unshare -= blockBytes; unshare < 0 {
+		if state == inPoint {
+			granted -= blockBytes
+		}
+		if state == shared || state == inPoint {
+			if unshare -= blockBytes; unshare < 0 && (state == shared || granted < 0) {
 				return i
 			}
 		}
-		if state == stored || state == shared {
+		if state >= stored {
 			continue
 		}
 		if disk -= blockBytes; state == hole {
@@ -173,6 +177,8 @@ func (f *fileSystem) charge(n *node, states []blockState) {
 		}
 		if state == hole {
 			held++
+		} else if state == inPoint {
+			f.opts.Grant.take(blockBytes)
 		}
 	}
 	f.setHeld(n, held)

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,10 +23,13 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (wr
 	f.opts.Churn.add(in.NodeId, in.Offset, len(data))
 	dirty := in.WriteFlags&fuse.WRITE_CACHE != 0
 	var sizeBytes uint64
-	status = f.change(in.NodeId, func(n *node) error {
+	mayRenew, mustRenew := f.opts.Grant != nil, false
+	write := func(n *node) error {
 		sizeBytes = n.size
-		taken, err := f.write(n, in.Offset, data, dirty)
-		if written = uint32(taken); err != nil {
+		taken, err := f.write(n, in.Offset, data, dirty, mayRenew)
+		if mustRenew = errors.Is(err, errGrantSpent); mustRenew {
+			return nil
+		} else if written = uint32(taken); err != nil {
 			return err
 		}
 		if !dirty || !f.cachesWrites() { // or else the kernel keeps the times
@@ -39,7 +43,12 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (wr
 			f.send()
 		}
 		return nil
-	})
+	}
+	if status = f.change(in.NodeId, write); mustRenew {
+		f.opts.Grant.Renew(f.store)
+		mayRenew = false
+		status = f.change(in.NodeId, write)
+	}
 	if dirty && !status.Ok() {
 		f.lose(fmt.Errorf("keep the changed pages of a file: %w", unix.Errno(status)))
 	} else if int(written) < len(data) {
@@ -49,7 +58,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (wr
 }
 
 // write returns how many bytes it had room for, or an error if that is none.
-func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int, error) {
+func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty, mayRenew bool) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
@@ -62,6 +71,9 @@ func (f *fileSystem) write(n *node, offset uint64, data []byte, dirty bool) (int
 		return 0, err
 	}
 	count := f.affordable(n, first, states, dirty)
+	if count < len(states) && states[count] == inPoint && mayRenew {
+		return 0, errGrantSpent
+	}
 	whole := dirty || f.cachesWrites() // a database has no use for half a page
 	if count == 0 || count < len(states) && (whole || f.roomIsComing(n.number)) {
 		return 0, refusal(unix.ENOSPC)

@@ -1,6 +1,6 @@
-# While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later.
+# On a nearly full disk, an app's writes were archived only once it slept.
 
-Status: partly fixed. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a model that listed the manual's limits. It is what the fix for [apps without history](../fixed/app-without-history-not-archived.md) left.
 
@@ -17,10 +17,12 @@ The first such attempt was taken back: five empty commands left five more copies
 
 **Fixed: one disk of three.** It is [outvoted](../../design/one-short-disk.md), and has no say over points. What is left is a delay that `status` reports, with every write on the cluster's disks, so it ranks as an outage.
 
-**Left.** An app that stays awake there gets no point. A lower floor for the archive's points was worked out and not built: a volume cannot tell their blocks from a mark's or a fork's, which would then use up the margin for good.
-And with its base gone, each upload is whole. So the next point waits 8 s for each MiB of the app, or 6 hours at most, from when the last was dropped.
+**Fixed: an app that stays awake there.** A lower floor had been worked out and not built, since a volume could not tell a point's blocks from a fork's, which would use up the margin for good. It now can.
+Below the floor the archive's points get a `volume.Grant` of at most 16 MiB, and of a quarter of what is free beyond 32 MiB. Only blocks that points alone hold draw on it, and an app with a mark gets none.
+When it is spent, the write waits while the automatic points are dropped, and is then tried again. So a point no longer costs a write, even between two looks at the room, and a wake no longer drops the sleep's point first.
+An app that overwrites little keeps its base, and is uploaded by differences as anywhere else.
 
-**Cost.** An app that overwrites more than that room in a minute is uploaded whole each time, and each copy stays for a day. One that overwrites the disk's whole spare room within the 2 s between two looks gets `ENOSPC` until the next.
-Below the floor a wake takes one more commit, and an app adds up to 11 GiB a day to the archive, or four copies if that is more.
+**Cost.** A write that spends the grant waits for one commit. An app that overwrites more than the grant loses its base, and is then uploaded whole: 8 s later for each MiB of the app, or 6 hours at most. Each such copy stays for a day, which adds up to 11 GiB a day, or four copies if that is more.
+Under 32 MiB a disk has failed, and no point is made.
 
-**Tests** in `test/faults`: `TestWhatAShortDiskStillTakesIsArchived` and, with the tag `long`, `TestWholeUploadsFromAShortDiskAreOneHistory` and `TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived`, which is expected to fail. Also `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.
+**Tests** in `test/faults`: `TestWhatAShortDiskStillTakesIsArchived` and, with the tag `long`, `TestWholeUploadsFromAShortDiskAreOneHistory` and `TestAnAppThatStaysAwakeOnAnAllButFullDiskIsArchived`. Also `TestAnUploadEndsOnlyIfTheDiskFillsUnderIt`.

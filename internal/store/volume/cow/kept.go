@@ -73,6 +73,7 @@ func (f *File) Live() Set { return Set{slices.Clone(f.live)} }
 func (f *File) KeptBytes() int64 { return f.kept.without(f.live).sizeBytes() }
 
 // Shares reports whether a block stays on the disk once it is replaced, for a point, a lender or a borrower.
-func (f *File) Shares(p Pointer) bool {
-	return f.kept.has(p.Slot) || f.borrowed.has(p.Slot) || f.lent.has(p.Slot)
-}
+func (f *File) Shares(p Pointer) bool { return f.kept.has(p.Slot) || f.IsOnLoan(p) }
+
+// IsOnLoan reports whether another file has a block too.
+func (f *File) IsOnLoan(p Pointer) bool { return f.borrowed.has(p.Slot) || f.lent.has(p.Slot) }
