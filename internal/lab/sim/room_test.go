@@ -16,7 +16,15 @@ import (
 
 func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 	t.Parallel()
-	var left []app.Cause
+	require.Equal(t, []app.Cause{app.Marked, app.BeforeRewind, app.AfterRewind}, pointsLeftWith(t, 32<<20))
+}
+
+func TestAShortDiskKeepsPointsThatHoldNextToNothing(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []app.Cause{app.AtSleep, app.Marked, app.BeforeRewind, app.AfterRewind}, pointsLeftWith(t, 100<<20))
+}
+
+func pointsLeftWith(t *testing.T, freeBytes int64) (left []app.Cause) {
 	out := scenario{run: func(t *testing.T, w *sim.World) int {
 		l := &pointsRun{plannedRun: &plannedRun{lifeCycleRun: newLifeCycleRun(t, w, 3)}}
 		defer l.stop()
@@ -29,8 +37,8 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 		if err := errors.Join(markErr, err); err != nil {
 			l.Failf("mark and rewind: %v", err)
 		}
-		l.diskFree[2].Store(100 << 20)
-		l.diskFree[3].Store(100 << 20)
+		l.diskFree[2].Store(freeBytes)
+		l.diskFree[3].Store(freeBytes)
 		l.write(home)
 		if _, err := verb.Mark(home.Ctx, m, stackID, app.Marked, "tuesday"); !errors.Is(err, room.ErrShort) {
 			l.Failf("a mark on a short disk gave %v", err)
@@ -51,7 +59,7 @@ func TestAShortDiskDropsOnlyAutomaticPoints(t *testing.T) {
 		return 0
 	}}.once(t, 1)
 	require.Empty(t, out.failures)
-	require.Equal(t, []app.Cause{app.Marked, app.BeforeRewind, app.AfterRewind}, left)
+	return left
 }
 
 func TestAShorterHistoryFreesMarksOnAShortDisk(t *testing.T) {
