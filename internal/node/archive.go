@@ -33,7 +33,7 @@ func (n *node) newArchiver() error {
 		return err
 	}
 	n.archiver = archive.New(archive.Options{
-		Bucket: store, Cluster: n.cluster, Stacks: n.stacks, Bundles: n.bundles, Logger: n.logger,
+		Bucket: store, Cluster: n.cluster, Stacks: n.stacks, Bundles: n.bundles, Clock: n.stacks.Clock, Logger: n.logger,
 		Level: n.cluster.Members.Level,
 		Roster: func(ctx context.Context) (archive.Roster, directory.Retirements, error) {
 			return api.ReadRoster(ctx, n.cluster.Directory)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/app"
+	"tidewell/internal/clock"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
@@ -79,6 +80,8 @@ type Options struct {
 	Cramped func(peer.ID) bool
 	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.
 	ArchiveBases func(app.ID) ([]uint64, bool)
+	// Clock may be nil.
+	Clock *clock.Clock
 	// UnseenTime, if set, is that of the node's uptime.Log.
 	UnseenTime func(period time.Duration) time.Duration
 	// Platform, if set, returns a node's platform, or zero if that is not known.
@@ -151,7 +154,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)
 	peer.Handle(m.Peers, lendCall, m.serveLend)
 	peer.Handle(m.Peers, adoptedCall, m.serveAdopted)
-	peer.Handle(m.Peers, clockCall, serveClock)
+	clock.Serve(m.Peers)
 	m.serveUsage()
 	m.background.Go(m.scrubForever)
 	m.background.Go(m.trimHistoriesForever)

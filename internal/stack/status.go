@@ -111,7 +111,7 @@ func (m *Manager) Summary(id app.ID) (Status, error) {
 	}
 	if s := m.session(id); s != nil {
 		s.describe(&status)
-		status.UsedUnix = max(status.UsedUnix, s.Meter.Report(time.Now()).UsedUnix)
+		status.UsedUnix = max(status.UsedUnix, s.Meter.UsedUnix())
 		status.Failure = s.Failure(state.State)
 	} else if !state.Open {
 		status.Failure = state.Failure

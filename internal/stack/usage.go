@@ -42,7 +42,7 @@ type postedUsage struct {
 }
 
 func (m *Manager) serveUsage() {
-	m.Outbox = usage.NewOutbox(m.ctx, m.postUsage)
+	m.Outbox = usage.NewOutbox(m.ctx, m.Clock, m.postUsage)
 	peer.Handle(m.Peers, postUsageCall, func(ctx context.Context, _ peer.ID, posted postedUsage) (struct{}, error) {
 		return struct{}{}, m.commitUsage(ctx, posted)
 	})

@@ -26,7 +26,7 @@ Only the choice was built. The other ways were dropped on arithmetic.
 | Copies that are no longer needed | They stay until they expire | Deleting one once three others have it can lose all, if two groups of nodes each take the other for the holders |
 | Secrets | Details are taken by name, and a token's name is cut at its dot | A list of what to leave out misses the next field. `run` has its command in the URL, and an archive's address may have a password |
 
-**Limits.** A token's count for the day is in memory, and starts again with the node; the account's is the file's size. A node whose clock is months ahead deletes its own copies. A customer's search may miss lines for some seconds after more than a dozen nodes have joined just before the trail's.
+**Limits.** A token's count for the day is in memory, and starts again with the node; the account's is the file's size. A customer's search may miss lines for some seconds after more than a dozen nodes have joined just before the trail's.
 The operator's call is filed under the account that a lookup finds just before, so one that races with a change of the name's owner, or finds no copy of the shard, may be filed wrongly or under none. `--app` still finds it.
 
 **Figures.** Searching a full day of 16 MiB took one node 0.78 s, and 55 ms with `--app`, whose name is sought before any decoding (`BenchmarkSearchingAFullDay`, on a busy machine). Each page of a long answer reads its day again.

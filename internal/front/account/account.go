@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/app"
+	"tidewell/internal/clock"
 	"tidewell/internal/cluster/directory"
 )
 
@@ -62,7 +63,10 @@ func New(id app.AccountID) Account {
 }
 
 // Store is the cluster's accounts.
-type Store struct{ Directory *directory.Directory }
+type Store struct {
+	Directory *directory.Directory
+	Clock     *clock.Clock // may be nil
+}
 
 // Add stores an account unless it is there already. It fails with ErrExists if another has its name.
 func (s Store) Add(ctx context.Context, a Account) error {

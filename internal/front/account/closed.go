@@ -65,8 +65,8 @@ func (s Store) readClosed(ctx context.Context, id app.AccountID) (books ClosedBo
 //
 // A book is taken only while its stack has the name, and summed only after that. So none is summed twice.
 func (s Store) CloseBook(ctx context.Context, id app.ID, book usage.Book, applied uint64) error {
-	now := time.Now()
-	closed := ClosedBook{ID: id, Book: book.Closed(now), Applied: applied, Unix: now.Unix()}
+	now := usage.Dated(s.Clock)
+	closed := ClosedBook{ID: id, Book: book.Closed(now), Applied: applied, Unix: now.Unix}
 	for {
 		books, entry, err := s.readClosed(ctx, id.Account())
 		if err != nil {
@@ -78,7 +78,7 @@ func (s Store) CloseBook(ctx context.Context, id app.ID, book usage.Book, applie
 			return err
 		}
 		if len(entry.Value) > itemizedBytes {
-			s.sumOlderHalf(ctx, &books, now)
+			s.sumOlderHalf(ctx, &books, now.Surely())
 		}
 		if at := slices.IndexFunc(books.Latest, func(other ClosedBook) bool { return other.ID == id }); at < 0 {
 			books.Latest = append(books.Latest, closed)

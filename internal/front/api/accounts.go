@@ -16,7 +16,9 @@ import (
 	"tidewell/internal/front/client"
 )
 
-func (a *API) accounts() account.Store { return account.Store{Directory: a.Cluster.Directory} }
+func (a *API) accounts() account.Store {
+	return account.Store{Directory: a.Cluster.Directory, Clock: a.Stacks.Clock}
+}
 
 func describeAccount(found account.Account) client.Account {
 	return client.Account{

@@ -52,6 +52,7 @@ func (a *API) audited(handler Handler) Handler {
 func (a *API) recordCall(r *http.Request) error {
 	by := callerOf(r)
 	line := audit.NewLine(cmp.Or(by.grant.Name, audit.Operator), CallName(r.Pattern))
+	line.Time = a.Stacks.Clock.Now().UTC()
 	line.App, line.Node = r.PathValue("name"), a.Cluster.Members.Self().Name
 	line.Address, _, _ = net.SplitHostPort(r.RemoteAddr)
 	body, _ := io.ReadAll(r.Body) // which is in memory by now

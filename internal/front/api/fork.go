@@ -135,7 +135,7 @@ func (a *API) beginFork(call stackCall, order forkOrder) (origin ledger.Origin, 
 		return origin, first, err
 	}
 	if origin.At = (ledger.Points{point}); order.TTL > 0 {
-		origin.ExpiresUnix = time.Now().Add(order.TTL).Unix() + 1
+		origin.ExpiresUnix = a.Stacks.Clock.Latest().Add(order.TTL).Unix() + 1
 	}
 	current, _ := parent.Release()
 	first, _ = parent.FindRelease(point.Version)

@@ -14,7 +14,9 @@ import (
 // tokensPerAccount bounds what an admin can store, and the calls that an account has open.
 const tokensPerAccount = 100
 
-func (a *API) tokens() token.Store { return token.Store{Directory: a.Cluster.Directory} }
+func (a *API) tokens() token.Store {
+	return token.Store{Directory: a.Cluster.Directory, Clock: a.Stacks.Clock}
+}
 
 func (a *API) createToken(w http.ResponseWriter, r *http.Request) error {
 	var grant token.Grant
@@ -49,7 +51,7 @@ func (a *API) createAccountToken(w http.ResponseWriter, r *http.Request) error {
 	if asked.Life < 0 {
 		return failure(http.StatusBadRequest, "bad life %v: use a time above zero, such as 30d", asked.Life)
 	} else if asked.Life > 0 {
-		grant.Expires = time.Now().Add(asked.Life).Add(time.Second).Truncate(time.Second).UTC()
+		grant.Expires = a.Stacks.Clock.Now().Add(asked.Life).Add(time.Second).Truncate(time.Second).UTC()
 	}
 	if err := grant.Check(); err != nil {
 		return badRequest(err)

@@ -97,13 +97,19 @@ func (l *Log) Run(ctx context.Context) {
 		}
 		var err error
 		if time.Since(round) > roundGap {
-			round, err = time.Now(), errors.Join(l.files.expire(time.Now()), l.doubtAll())
+			round, err = time.Now(), errors.Join(l.expire(), l.doubtAll())
 		}
 		if err = errors.Join(err, l.tend(ctx)); err != nil && !isFailing && ctx.Err() == nil {
 			l.logger.Warn("the audit lacks copies; it will be tried again", "error", err)
 		}
 		isFailing = err != nil
 	}
+}
+
+// expire deletes nothing if the time is not confirmed. The next round makes up for it.
+func (l *Log) expire() error {
+	l.files.forgetBefore(l.clock.Now())
+	return l.files.expire(l.clock.Earliest(KeptFor))
 }
 
 func (l *Log) doubtAll() error {
@@ -179,11 +185,11 @@ func (l *Log) copyTo(ctx context.Context, t Trail, node peer.ID) error {
 	if err != nil {
 		return err
 	}
-	c := comparison{Trail: t, Digests: map[string]uint64{}}
+	c, now := comparison{Trail: t, Digests: map[string]uint64{}}, l.clock.Earliest(KeptFor)
 	for _, p := range pages {
 		if digest, err := l.files.digest(p); err != nil { // the other copies must do
 			l.logger.Warn("a page of the audit cannot be read", "error", err)
-		} else if !isExpired(p, time.Now()) {
+		} else if !isExpired(p, now) {
 			c.Digests[p.Day] = digest
 		}
 	}

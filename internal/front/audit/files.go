@@ -197,15 +197,18 @@ func unlessAbsent(err error) error {
 	return err
 }
 
-// expire deletes the pages that are older than KeptFor.
-func (f *files) expire(now time.Time) error {
+func (f *files) forgetBefore(now time.Time) {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	for p := range f.recent {
 		if p.Day < dayOf(now) {
 			delete(f.recent, p)
 		}
 	}
-	f.mu.Unlock()
+}
+
+// expire deletes the pages that are older than KeptFor.
+func (f *files) expire(now time.Time) error {
 	trails, failures := f.trails()
 	for _, t := range trails {
 		pages, err := f.pagesOf(t)

@@ -2,11 +2,16 @@ package audit
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"tidewell/internal/clock"
+	"tidewell/internal/peer"
 
 	"github.com/stretchr/testify/require"
 )
@@ -109,4 +114,17 @@ func BenchmarkSearchingAFullDay(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAClockThatIsAheadDeletesNoLines(t *testing.T) {
+	l, p := newLog(t), page{"trail", dayOf(time.Now())}
+	l.clock = &clock.Clock{
+		Wall:      func() time.Time { return time.Now().Add(2 * KeptFor) },
+		Witnesses: func() ([]peer.ID, bool) { return []peer.ID{2, 3}, false },
+		Ask:       func(context.Context, peer.ID) (time.Duration, error) { return 2 * KeptFor, nil },
+	}
+	old := page{"trail", dayOf(time.Now().Add(-KeptFor - 48*time.Hour))}
+	require.NoError(t, errors.Join(l.files.add(p, encode(lineAt(time.Now(), "a"))), l.files.add(old, nil), l.expire()))
+	require.FileExists(t, l.files.pathOf(p))
+	require.NoFileExists(t, l.files.pathOf(old))
 }

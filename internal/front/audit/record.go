@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewell/internal/clock"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/failpoint"
@@ -36,6 +37,7 @@ var ErrUnrecorded = errors.New("nothing was done, since the call could not be wr
 // Log is one node's part of the audit, and its door to the rest.
 type Log struct {
 	members *member.List
+	clock   *clock.Clock
 	logger  *slog.Logger
 	files   files
 	reading sync.Mutex // lets one search at a time use this node's processors
@@ -49,8 +51,8 @@ type Log struct {
 }
 
 // New serves the lines in dir to other nodes. Run keeps their copies.
-func New(dir string, members *member.List, logger *slog.Logger) *Log {
-	l := &Log{members: members, logger: logger, files: files{dir: dir, recent: map[page]map[string]int{}}, copiedTo: map[Trail][]peer.ID{}}
+func New(dir string, members *member.List, c *clock.Clock, logger *slog.Logger) *Log {
+	l := &Log{members: members, clock: c, logger: logger, files: files{dir: dir, recent: map[page]map[string]int{}}, copiedTo: map[Trail][]peer.ID{}}
 	peer.Handle(members.Peers, addCall, l.serveAdd)
 	peer.Handle(members.Peers, findCall, l.serveFind)
 	peer.Handle(members.Peers, compareCall, l.serveCompare)

@@ -20,6 +20,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewell/internal/app"
+	"tidewell/internal/clock"
 	"tidewell/internal/cluster/directory"
 )
 
@@ -119,12 +120,15 @@ type stored struct {
 }
 
 // Store is the cluster's tokens.
-type Store struct{ Directory *directory.Directory }
+type Store struct {
+	Directory *directory.Directory
+	Clock     *clock.Clock // may be nil
+}
 
 // Create stores a grant and returns its token, which cannot be had again.
 func (s Store) Create(ctx context.Context, grant Grant) (string, error) {
 	token := grant.Name + "." + rand.Text()
-	grant.Created, grant.Tenures = time.Now().UTC(), map[string]uint64{}
+	grant.Created, grant.Tenures = s.Clock.Now().UTC(), map[string]uint64{}
 	return token, s.put(ctx, grant, sha256.Sum256([]byte(token)))
 }
 
@@ -162,7 +166,7 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 	found, err := s.get(ctx, name)
 	if hash := sha256.Sum256([]byte(token)); err == nil && subtle.ConstantTimeCompare(hash[:], found.Hash[:]) != 1 {
 		return Grant{}, ErrUnknown
-	} else if expires := found.Grant.Expires; !expires.IsZero() && !time.Now().Before(expires) {
+	} else if expires := found.Grant.Expires; !expires.IsZero() && !s.Clock.Latest().Before(expires) {
 		return Grant{}, fmt.Errorf("%w, at %s", ErrExpired, expires.UTC().Format(time.RFC3339))
 	}
 	return found.Grant, err

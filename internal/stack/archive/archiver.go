@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"tidewell/internal/app"
+	"tidewell/internal/clock"
 	"tidewell/internal/cluster"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/failpoint"
@@ -38,6 +39,7 @@ type Options struct {
 	Cluster *cluster.Cluster
 	Stacks  *stack.Manager
 	Bundles *bundle.Store
+	Clock   *clock.Clock // may be nil
 	// Roster reads the directory's apps, domains and tokens, and after them its notes of what was removed.
 	Roster func(context.Context) (Roster, directory.Retirements, error)
 	// Level is the lowest of the cluster's nodes.

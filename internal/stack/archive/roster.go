@@ -295,7 +295,7 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	} else if err != nil {
 		return Roster{}, err
 	}
-	now, noted := time.Now(), a.Level() >= format.Six
+	now, noted := a.Clock.Now(), a.Level() >= format.Six
 	roster, retired, err := a.Roster(ctx)
 	if last.UnixMS == 0 { // nothing could stand in for what was not read
 		err = cmp.Or(err, roster.Unread.failure())
@@ -310,7 +310,7 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 		return Roster{}, err
 	}
 	if a.savedRoster.UnixMS/oldChainsStay.Milliseconds() != roster.UnixMS/oldChainsStay.Milliseconds() { // at first, and then daily
-		a.sweep(ctx, a.lineage.Name, now.Add(-oldChainsStay))
+		a.sweep(ctx, a.lineage.Name, a.Clock.Earliest(oldChainsStay).Add(-oldChainsStay))
 		if err := a.lineage.save(ctx, path.Join(a.lineage.Name, "key-check"), true); err != nil {
 			return Roster{}, err
 		}

@@ -148,7 +148,7 @@ func (a *Archiver) tidy(ctx context.Context, id app.ID) (_ link, whole bool, _ e
 	newest.Continues = slices.DeleteFunc(newest.Continues, func(p place) bool {
 		return !slices.ContainsFunc(objects, func(o object) bool { return o.place == p })
 	})
-	for _, old := range slices.Backward(superseded(ownLine(newest, objects), time.Now())) { // a chain is known by its last link
+	for _, old := range slices.Backward(superseded(ownLine(newest, objects), a.Clock.Earliest(oldChainsStay))) { // a chain is known by its last link
 		if err := a.lineage.Bucket.Remove(ctx, a.lineage.folderOf(id)+"/"+old.Name); err != nil {
 			a.Logger.Warn("old objects stay in the archive", "stack", id, "error", err)
 			break

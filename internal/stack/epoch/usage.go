@@ -23,7 +23,7 @@ func (e *Epoch) sample(withMemory bool) {
 // UsageSoFar returns the report that would be made now.
 func (e *Epoch) UsageSoFar() usage.Report {
 	e.sample(true)
-	return e.Meter.Report(e.now())
+	return e.Meter.Report(e.node.Clock())
 }
 
 // ReportUsage commits what the epoch has used so far.

@@ -4,7 +4,11 @@
 // Both make Reports, which go through the stack's log into its Book. A report may be lost or repeated.
 package usage
 
-import "time"
+import (
+	"time"
+
+	"tidewell/internal/clock"
+)
 
 // ReportGap is how long a count stays in memory alone. A crash loses that much.
 const ReportGap = 45 * time.Second
@@ -66,7 +70,27 @@ type Report struct {
 	Sender          Sender `cbor:"5,keyasint,omitzero" level:"7"`
 	// DiskBytes is filled in by the replica that proposes it, since one that replays a log may see the volumes of a later time.
 	DiskBytes int64 `cbor:"6,keyasint,omitempty" level:"7"`
+	// DoubtSeconds is how far Unix may be ahead. Rows are folded only by the time that is sure.
+	DoubtSeconds int64 `cbor:"7,keyasint,omitempty" level:"8,optional"`
 }
+
+// doubtPeriod is how long a lone node's clock must have run since a jump before it folds rows by that.
+const doubtPeriod = 7 * 24 * time.Hour
+
+// Dated returns an empty report of the present.
+func Dated(c *clock.Clock) Report {
+	sure := c.Earliest(doubtPeriod).Unix()
+	report := Report{Unix: c.Now().Unix()}
+	if doubt := report.Unix - sure; doubt > 60 { // less lies between the two readings
+		report.DoubtSeconds = doubt
+	}
+	return report
+}
+
+func (r Report) time() time.Time { return time.Unix(min(max(r.Unix, 0), lastUnix), 0) }
+
+// Surely returns a time that had surely come when the report was made.
+func (r Report) Surely() time.Time { return time.Unix(max(r.time().Unix()-r.DoubtSeconds, 0), 0) }
 
 // Sender names an Outbox, and one of its reports. Their numbers rise.
 type Sender struct {

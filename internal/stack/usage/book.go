@@ -108,8 +108,8 @@ func (b *Book) Enter(report Report) bool {
 	}
 	b.UsedUnix = cmp.Or(report.UsedUnix, b.UsedUnix)
 
-	rows, now := unpack(b.Rows), time.Unix(min(max(report.Unix, 0), lastUnix), 0)
-	fresh := row{hour: now.Unix() / 3600, Amounts: amounts, peakMemoryBytes: report.PeakMemoryBytes, peakDiskBytes: diskBytes, lastDiskBytes: diskBytes}
+	rows := unpack(b.Rows)
+	fresh := row{hour: report.time().Unix() / 3600, Amounts: amounts, peakMemoryBytes: report.PeakMemoryBytes, peakDiskBytes: diskBytes, lastDiskBytes: diskBytes}
 	var before int64
 	if len(rows) > 0 {
 		before = rows[len(rows)-1].lastDiskBytes
@@ -117,7 +117,7 @@ func (b *Book) Enter(report Report) bool {
 	if fresh.peakDiskBytes = max(before, diskBytes); amounts == (Amounts{}) && before == diskBytes {
 		return true
 	}
-	b.Rows = pack(joined(append(aged(rows, now), fresh)))
+	b.Rows = pack(joined(append(aged(rows, report.Surely()), fresh)))
 	return true
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/clock"
+	"tidewell/internal/peer"
 )
 
 var newYear = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -95,7 +97,7 @@ func TestMemoryIsAddedUpOverTime(t *testing.T) {
 	m.Sample(newYear, newYear.Add(10*time.Second), time.Second, 100<<20)
 	m.Sample(newYear, newYear.Add(20*time.Second), time.Second, 300<<20)
 	m.Sample(newYear, newYear.Add(21*time.Second), 2*time.Second, 0)
-	report := m.Report(newYear)
+	report := m.Report(nil)
 	assert.Equal(t, Amounts{AwakeMillis: 21000, CPUMicros: 2e6, MemoryKiBSeconds: (1000 + 2000 + 300) << 10, Wakes: 1}, report.Amounts)
 	assert.EqualValues(t, 300<<20, report.PeakMemoryBytes)
 }
@@ -116,7 +118,7 @@ func TestOutboxesCountOnceWhateverIsLost(t *testing.T) {
 			}
 			return nil
 		}
-		outboxes := []*Outbox{NewOutbox(t.Context(), post), NewOutbox(t.Context(), post), NewOutbox(t.Context(), post)}
+		outboxes := []*Outbox{NewOutbox(t.Context(), nil, post), NewOutbox(t.Context(), nil, post), NewOutbox(t.Context(), nil, post)}
 		for i := range 3000 {
 			outboxes[i%3].Add("shop.1", Response(200))
 			if time.Sleep(time.Second); i%100 == 0 {
@@ -150,7 +152,7 @@ func TestASumOfBooksHasWhatEachHad(t *testing.T) {
 			at = at.Add(time.Duration(random.IntN(40)) * time.Hour)
 			book.Enter(requestsAt(at, 1+random.Int64N(1000), n+1))
 		}
-		books = append(books, book.Closed(at))
+		books = append(books, book.Closed(Report{Unix: at.Unix()}))
 	}
 	sum := Sum(now, Sum(now.AddDate(0, -1, 0), books[:20]...), Sum(now, books[20:]...))
 	for month := range 6 {
@@ -167,11 +169,28 @@ func TestADestroyedStacksDiskCountsUntilItsEnd(t *testing.T) {
 	closed := func(diskBytes int64, lastMonth int) Book {
 		var book Book
 		book.Enter(Report{Unix: newYear.Unix(), DiskBytes: diskBytes})
-		return book.Closed(newYear.AddDate(0, lastMonth, 3))
+		return book.Closed(Report{Unix: newYear.AddDate(0, lastMonth, 3).Unix()})
 	}
 	now := newYear.AddDate(0, 6, 0)
 	sum := Sum(now, closed(100, 1), closed(20, 3))
 	for month, want := range []int64{120, 120, 20, 20, 0} {
 		assert.Equal(t, want, sum.Total(Window{newYear.AddDate(0, month, 0), newYear.AddDate(0, month+1, 0)}, now).PeakDiskBytes, "month %d", month)
+	}
+}
+
+func TestAReportInDoubtFoldsNoRows(t *testing.T) {
+	var book Book
+	for month := range 3 {
+		book.Enter(requestsAt(newYear.AddDate(0, month, 0), 100, uint64(month+1)))
+	}
+	ahead, now := newYear.AddDate(3, 0, 0), newYear.AddDate(0, 2, 1)
+	report := Dated(&clock.Clock{
+		Wall: func() time.Time { return ahead }, Unseen: func(time.Duration) time.Duration { return ahead.Sub(now) },
+		Witnesses: func() ([]peer.ID, bool) { return nil, true },
+	})
+	report.Amounts[Requests] = 1
+	book.Enter(report)
+	for month := range 3 {
+		require.EqualValues(t, 100, book.Total(Window{newYear.AddDate(0, month, 0), newYear.AddDate(0, month+1, 0)}, now).Requests)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewell/internal/clock"
 )
 
 // SampleGap is the time between two looks at a stack's memory.
@@ -31,6 +33,9 @@ func (m *Meter) Add(measure Measure, count int64) {
 // NoteUse sets the time of the stack's last use.
 func (m *Meter) NoteUse(at time.Time) { m.usedUnix.Store(at.Unix()) }
 
+// UsedUnix returns that time, or zero.
+func (m *Meter) UsedUnix() int64 { return m.usedUnix.Load() }
+
 // Sample takes in what the stack's processes have used since they began. Memory is taken to have changed
 // evenly between two samples, and not before the first. A memoryBytes of zero repeats the last.
 func (m *Meter) Sample(began, now time.Time, cpu time.Duration, memoryBytes int64) {
@@ -52,10 +57,11 @@ func (m *Meter) Sample(began, now time.Time, cpu time.Duration, memoryBytes int6
 }
 
 // Report returns all that the epoch has used as of the last sample.
-func (m *Meter) Report(now time.Time) Report {
+func (m *Meter) Report(c *clock.Clock) Report {
+	report := Dated(c)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	report := Report{Unix: now.Unix(), PeakMemoryBytes: m.peakBytes, UsedUnix: m.usedUnix.Load()}
+	report.PeakMemoryBytes, report.UsedUnix = m.peakBytes, min(m.usedUnix.Load(), report.Unix)
 	for measure := range measures {
 		report.Amounts[measure] = m.counts[measure].Load()
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/app"
+	"tidewell/internal/clock"
 )
 
 // PostTime bounds one try to get a report into a log.
@@ -21,9 +22,10 @@ const longestRetryGap = 2 * time.Minute
 
 // Outbox holds what this node has counted for stacks outside their epochs, until their logs have it. A stack with nothing there costs nothing.
 type Outbox struct {
-	ctx  context.Context
-	id   uint64
-	post func(context.Context, app.ID, Report) error
+	ctx   context.Context
+	id    uint64
+	clock *clock.Clock
+	post  func(context.Context, app.ID, Report) error
 
 	mu      sync.Mutex
 	number  uint64
@@ -42,8 +44,8 @@ type pending struct {
 }
 
 // NewOutbox returns one that works until ctx ends. Post returns nil once a report has committed, or never can.
-func NewOutbox(ctx context.Context, post func(context.Context, app.ID, Report) error) *Outbox {
-	return &Outbox{ctx: ctx, id: rand.Uint64() | 1, post: post, waiting: map[app.ID]*pending{}}
+func NewOutbox(ctx context.Context, c *clock.Clock, post func(context.Context, app.ID, Report) error) *Outbox {
+	return &Outbox{ctx: ctx, id: rand.Uint64() | 1, clock: c, post: post, waiting: map[app.ID]*pending{}}
 }
 
 // Add counts more. It does not wait.
@@ -104,12 +106,13 @@ func (o *Outbox) Settle(ctx context.Context, id app.ID) error {
 }
 
 func (o *Outbox) next(p *pending) (_ *Report, isRepeat bool) {
+	report := Dated(o.clock)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if isRepeat = p.sent != nil; !isRepeat && p.fresh != (Amounts{}) {
 		o.number++
-		p.sent = &Report{Unix: time.Now().Unix(), Amounts: p.fresh, UsedUnix: p.usedUnix, Sender: Sender{o.id, o.number}}
-		p.fresh, p.usedUnix = Amounts{}, 0
+		report.Amounts, report.UsedUnix, report.Sender = p.fresh, min(p.usedUnix, report.Unix), Sender{o.id, o.number}
+		p.sent, p.fresh, p.usedUnix = &report, Amounts{}, 0
 	}
 	return p.sent, isRepeat
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// Closed returns the book of a stack whose volumes are deleted at that time.
-func (b Book) Closed(at time.Time) Book {
-	b.Enter(Report{Unix: at.Unix()})
+// Closed returns the book of a stack whose volumes are deleted at the time of an empty report.
+func (b Book) Closed(at Report) Book {
+	b.Enter(at)
 	rows := unpack(b.Rows)
 	if len(rows) > 0 { // it may be ahead of this clock
 		rows[len(rows)-1].lastDiskBytes = 0
