@@ -20,8 +20,13 @@ Measured through `tidewell psql` on three nodes that shared four cores of a busy
 | Fill a table that exists | 5.1, 5.4 s | 5.3, 6.3 s | 224 MB in both |
 | Build an index of 50 MB | 2.6, 2.3 s | 2.9, 3.0 s | 0, now 35 MB |
 
-The WAL counts against `--disk`, and `max_wal_size` holds it near a quarter of that, or 256 MB. So the first and last steps need up to that much more room while they run, as the second always did.
-With a limit of 300 MB, both settings took the table either way, and both refused the index.
+The WAL used to count against `--disk`, and `max_wal_size` holds it near a quarter of that, or 256 MB. A first try at a limit of 300 MB showed no difference. But `TestBackups/room` did: after a `CREATE TABLE AS` of two thirds of the limit, a sort found no room until the next checkpoint.
+
+| Option | Verdict |
+|---|---|
+| A smaller `max_wal_size` | A burst passes it, and more checkpoints write more whole pages |
+| An overdraft as large as the WAL | It draws on the account that lets a full database be truncated |
+| **Leave the WAL out of the tables' quota** | Chosen. Nothing could refuse the WAL before either. It still counts against the node's disk, and in `status` |
 
 ## Images, points and archives of earlier releases
 

@@ -14,6 +14,9 @@ import (
 // maxWALBytes bounds the recovery that a cold start must do.
 const maxWALBytes = 256 << 20
 
+// WALFolder is that of the app's database, in its volume. An import leaves more there than it can foresee, until a checkpoint.
+const WALFolder = "pg/pg_wal"
+
 // All overdrafts draw on one account, so what a full database needs more goes on for longer.
 const (
 	// Any relation may grow a little: VACUUM extends a BRIN index, and ANALYZE a catalog that has lost its number.

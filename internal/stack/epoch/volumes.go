@@ -88,7 +88,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		}
 		switch part {
 		case app.DB:
-			opts.Overdraft, opts.Churn = service.PostgresOverdraft, &lazy.churn
+			opts.Overdraft, opts.SparedFolder, opts.Churn = service.PostgresOverdraft, service.WALFolder, &lazy.churn
 		case app.Web:
 			opts.Guards, opts.OweFlush = &lazy.guards, lazy.witness.Owe
 			opts.Detours = volume.Detours{Names: service.ScratchFolders, Dir: service.ScratchDir, Guides: &lazy.guides}

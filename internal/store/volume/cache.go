@@ -60,6 +60,7 @@ func (f *fileSystem) steerWrites() (told func()) {
 	if !f.cachesWrites() {
 		return func() {}
 	}
+	f.readSpared()
 	quota, disk := f.room()
 	margin := int64(maxDirtyBytes)
 	if f.writeThrough {

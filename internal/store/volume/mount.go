@@ -56,6 +56,8 @@ type MountOptions struct {
 	Grant *Grant
 	// Overdraft makes this a database's volume; see cache.go.
 	Overdraft Overdraft
+	// SparedFolder, in such a volume, has files that take nothing from the others' quota.
+	SparedFolder string
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
 	BeforeWrite func() error
 	// OweFlush, unless nil, hears of a change that must be flushed before the program tells anyone of it. It must not block.

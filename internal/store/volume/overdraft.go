@@ -76,6 +76,7 @@ func (f *fileSystem) count(n *node, bytes int64) {
 	}
 	debt := f.debt(f.leastRoom())
 	f.usedBytes += bytes
+	f.spared.note(n, bytes)
 	excess := max(0, -f.leastRoom())
 	if excess > 0 && !f.takingDirty && f.allowance(n.growthTo(n.size)) < Unlimited {
 		debt += bytes

@@ -32,3 +32,22 @@ func TestAnOverdraftIsGrantedOnceFromWhereTheVolumeBecameFull(t *testing.T) {
 	require.NoError(t, unix.Truncate(f.path("table"), 0))
 	require.InDelta(t, allowanceBytes, fill("third"), 2*chunkBytes, "deleting gives it back")
 }
+
+func TestTheSparedFolderTakesNothingFromTheQuota(t *testing.T) {
+	const quotaBytes = 4 << 20
+	onlyLog := func(path string, _, _ uint64, _ func(string) []byte) int64 {
+		if path == "wal/old" || path == "wal/new" {
+			return Unlimited
+		}
+		return 0
+	}
+	f := mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{UID: testUID, Overdraft: onlyLog, SparedFolder: "wal", QuotaBytes: quotaBytes})
+	require.NoError(t, unix.Mkdir(f.path("wal"), 0o700))
+	f.write("wal/old", randomBytes(quotaBytes/2))
+	f.sleep()
+	asTenant(func() { f.write("wal/new", randomBytes(quotaBytes)) })
+	_, accepted := f.fill("table", 2*quotaBytes)
+	require.InDelta(t, quotaBytes, len(accepted), 2*chunkBytes)
+	require.NoError(t, unix.Truncate(f.path("wal/new"), 0))
+	asTenant(func() { require.ErrorIs(t, writeSynced(f.path("more"), randomBytes(4*chunkBytes)), unix.ENOSPC) })
+}

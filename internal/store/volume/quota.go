@@ -31,6 +31,7 @@ type limits struct {
 	quotaBytes   int64
 	writeThrough bool // see cache.go
 	takingDirty  bool
+	spared       spared
 
 	disks, ownDisk reading
 	readAt         time.Time
@@ -69,15 +70,16 @@ func (f *fileSystem) room() (quota, disk int64) {
 	if f.quotaBytes == 0 {
 		return Unlimited, Unlimited
 	}
+	quota = f.quotaBytes - f.usedBytes + f.spared.bytes
 	if f.opts.DiskFree == nil {
-		return f.quotaBytes - f.usedBytes, Unlimited
+		return quota, Unlimited
 	}
 	if now := time.Now(); now.Sub(f.readAt) >= diskReadingGap {
 		f.readAt = now
 		f.disks.update(f.opts.DiskFree, now)
 		f.ownDisk.update(f.opts.OwnDiskFree, now)
 	}
-	return f.quotaBytes - f.usedBytes, f.byDisks(room.ToGrow)
+	return quota, f.byDisks(room.ToGrow)
 }
 
 // roomToUnshare goes by the last reading of the disks.
