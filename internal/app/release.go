@@ -20,6 +20,9 @@ type Release struct {
 	Nonce uint32 `cbor:"170,keyasint,omitempty" json:"nonce,omitempty" level:"6,optional"`
 	// OrderedUnixMS is when the deploy or rollback that chose its code began, by the home's clock.
 	OrderedUnixMS int64 `cbor:"210,keyasint,omitempty" json:"-" level:"7,optional"`
+	// BeganUnixMS is when the change that made it began, by the home's clock, and BeganFrom the version that was current then, if known.
+	BeganUnixMS int64 `cbor:"470,keyasint,omitempty" json:"-" level:"8,optional"`
+	BeganFrom   int   `cbor:"471,keyasint,omitempty" json:"-" level:"8,optional"`
 	// Untried says that it was recorded without being run.
 	Untried bool `cbor:"110,keyasint,omitempty" json:"-" level:"5,optional"`
 

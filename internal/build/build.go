@@ -57,8 +57,11 @@ func New(dir string, config Config, h *host.Host, bundles *bundle.Store) (_ *Bui
 // Job is one build.
 type Job struct {
 	App string
-	// Owner tells the app from all others, also from earlier ones of its name. Its builds share a cache.
+	// Owner tells the app from all others, also from earlier ones of its name. Its builds share a cache. It is empty if the app is yet to be made.
 	Owner string
+	// OwnerOfFiles, if set, names the cache of such a build by the bundle that it has made. Earlier is the bundle of the app's current release.
+	OwnerOfFiles func(bundle string) string
+	Earlier      string
 	// Release has the source as its Bundle, and the app's variables and limits.
 	Release app.Release
 	Plan    plan.Plan
@@ -108,7 +111,10 @@ func (b *Builder) run(ctx context.Context, job Job) (digest string, err error) {
 	if err := b.runSteps(ctx, job.Plan.Steps, spec, w); err != nil {
 		return "", Failure{err}
 	}
-	return b.store(ctx, job, w, provided)
+	if digest, err = b.store(ctx, job, w, provided); err == nil && w.owner == "" && job.OwnerOfFiles != nil {
+		w.owner = job.OwnerOfFiles(digest)
+	}
+	return digest, err
 }
 
 func (b *Builder) provide(ctx context.Context, job Job) (map[plan.Runtime]runtimes.Runtime, error) {

@@ -39,6 +39,9 @@ func (b *Builder) prepare(ctx context.Context, job Job) (_ *workspace, err error
 	if w.scratch, err = b.bundles.Scratch(); err != nil {
 		return nil, fmt.Errorf("make a folder to build in: %w", err)
 	}
+	if job.Owner != "" && job.Earlier != "" && job.OwnerOfFiles != nil { // it fails if the app has a cache, or its first build has left none here
+		_ = os.Rename(filepath.Join(b.caches, job.OwnerOfFiles(job.Earlier)), filepath.Join(b.caches, job.Owner))
+	}
 	dir := filepath.Join(w.scratch, "now", appName)
 	if err = b.bundles.Extract(ctx, job.Release.Bundle, dir); err == nil {
 		w.root, err = os.OpenRoot(dir)
@@ -63,7 +66,7 @@ func (w *workspace) furnish(p plan.Plan) error {
 	if err != nil {
 		return fmt.Errorf("make a folder to build in: %w", err)
 	}
-	if os.Rename(filepath.Join(w.builder.caches, w.owner), filepath.Join(w.scratch, "last")) != nil {
+	if w.owner == "" || os.Rename(filepath.Join(w.builder.caches, w.owner), filepath.Join(w.scratch, "last")) != nil {
 		return nil
 	}
 	// Only this fixed name passes between the two trees, in neither of which anything runs. The plan's names are resolved within the new one.
@@ -101,7 +104,7 @@ func (w *workspace) finish(p plan.Plan) (err error) {
 // close deletes in the background, so that the deploy goes on.
 func (w *workspace) close() {
 	if w.root != nil {
-		if w.keeps {
+		if w.keeps && w.owner != "" {
 			_ = w.keepCache() // a failure costs only the cache
 		}
 		_ = w.root.Close()
@@ -109,17 +112,23 @@ func (w *workspace) close() {
 	go w.builder.bundles.Discard(w.scratch)
 }
 
-// keepCache keeps nothing else of the build, whose packages would take as much as the release.
+// keepCache keeps only what is lasting. All else of the build goes with its folder.
 func (w *workspace) keepCache() error {
-	kept := filepath.Join(w.scratch, "next")
 	if !isFolder(w.root.Lstat(plan.OwnFolder)) || !isFolder(w.root.Lstat(plan.CacheFolder)) {
 		return nil
-	} else if err := os.MkdirAll(filepath.Join(kept, appName, plan.OwnFolder), 0o755); err != nil {
-		return err
-	} else if err := os.Rename(filepath.Join(w.root.Name(), plan.CacheFolder), filepath.Join(kept, appName, plan.CacheFolder)); err != nil {
+	}
+	kept, place := filepath.Join(w.scratch, "next"), filepath.Join(w.builder.caches, w.owner)
+	if err := os.MkdirAll(filepath.Join(kept, appName, plan.CacheFolder), 0o755); err != nil {
 		return err
 	}
-	return os.Rename(kept, filepath.Join(w.builder.caches, w.owner))
+	for _, name := range lastingIn(w.root) {
+		to := filepath.Join(kept, appName, name)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o755), os.Rename(filepath.Join(w.root.Name(), name), to)); err != nil {
+			return err
+		}
+	}
+	_ = os.Rename(place, filepath.Join(w.scratch, "other")) // there is one only after another build
+	return os.Rename(kept, place)
 }
 
 // Sweep deletes the caches that are old or whose owner is gone, and all of them once the disk is nearly full. It is due more often than bundle.Grace.

@@ -55,3 +55,17 @@ func TestOnlyCachesPassToTheNextBuild(t *testing.T) {
 	w := furnishedAfter(t, "mkdir -p node_modules .tidewell/cache/npm "+shelfOf("tmp/cache")+"/kept", "true", p)
 	shellIn(t, w, "test -d .tidewell/cache/npm; test -d tmp/cache/kept; test ! -e node_modules")
 }
+
+func TestNothingThatWasBuiltFromADownloadIsKept(t *testing.T) {
+	const downloads = "npm/_cacache pip/http-v2 uv/wheels-v5 bundler/gems go/pkg %2F.next%2Fcache"
+	const built = "pip/wheels pipenv/wheels uv/sdists-v9 pypoetry/artifacts bundler/extensions npm/_npx pnpm/dlx installer any/tool"
+	outside := t.TempDir()
+	require.NoError(t, os.Mkdir(outside+"/v6", 0o755))
+	last := workspaceOf(t, "mkdir -p .tidewell/cache; cd .tidewell/cache; ln -s "+outside+" yarn; mkdir -p "+downloads+" "+built)
+	require.NoError(t, last.keepCache())
+	next := workspaceOf(t, "true")
+	next.builder = last.builder
+	require.NoError(t, next.furnish(plan.Plan{}))
+	shellIn(t, next, "cd .tidewell/cache; ls -d "+downloads+"; for name in yarn "+built+"; do test ! -e $name; done")
+	require.DirExists(t, outside+"/v6")
+}

@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"bufio"
+	"errors"
 	"net/http"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +45,27 @@ func theDeployThatBeganLastStays(t *testing.T, c *harness.Cluster, name string) 
 	c.Tidewell("rollback", name, "v3")
 	require.ErrorContains(t, deploy("later", later), "began after this one")
 	requirePage("middle")
+}
+
+func aDeployWaitsForAnEarlierOne(t *testing.T, c *harness.Cluster, name string) {
+	c.Deploy(name, pageServer(t, "first"), "--overlap")
+	slow := pageServer(t, "earlier")
+	harness.WriteFiles(t, slow, map[string]string{"Procfile": "web: exec python3 -m http.server $PORT\nrelease: echo migrating; until test -e /data/go; do sleep 0.1; done"})
+	startUntil := func(folder, line string) *exec.Cmd {
+		deploy := c.Command("deploy", name, folder)
+		output, err := deploy.StderrPipe()
+		require.NoError(t, err)
+		require.NoError(t, deploy.Start())
+		lines := bufio.NewScanner(output)
+		for !strings.HasPrefix(lines.Text(), line) {
+			require.True(t, lines.Scan(), "it ended before %q", line)
+		}
+		return deploy
+	}
+	earlier, last := startUntil(slow, "migrating"), startUntil(pageServer(t, "last"), "Waiting for another deploy")
+	c.Tidewell("run", name, "--", "touch", "/data/go")
+	require.NoError(t, errors.Join(earlier.Wait(), last.Wait()))
+	require.Equal(t, "last", c.Get(c.Nodes[0], name, "/").Body)
 }
 
 func aMaintenancePageBarsNoWayBack(t *testing.T, c *harness.Cluster, name string) {
@@ -85,7 +110,7 @@ func aForkInstallsWithoutItsParentsSecrets(t *testing.T, c *harness.Cluster, nam
 func TestDeploysThatMeetOtherVerbs(t *testing.T) {
 	t.Parallel()
 	c := startOffline(t, 3)
-	for name, run := range map[string]scenario{"order": theDeployThatBeganLastStays, "back": aMaintenancePageBarsNoWayBack, "secret": aForkInstallsWithoutItsParentsSecrets} {
+	for name, run := range map[string]scenario{"order": theDeployThatBeganLastStays, "wait": aDeployWaitsForAnEarlierOne, "back": aMaintenancePageBarsNoWayBack, "secret": aForkInstallsWithoutItsParentsSecrets} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(t, c.With(t), name)

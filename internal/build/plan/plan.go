@@ -14,7 +14,7 @@ import (
 // Where a build keeps what is not the app's own, within the app's folder.
 const (
 	OwnFolder = ".tidewell"
-	// CacheFolder lasts from one build to the next, and is in no release.
+	// CacheFolder is in no release. The package managers' downloads in it last from one build to the next.
 	CacheFolder = OwnFolder + "/cache"
 )
 

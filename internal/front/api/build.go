@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tidewell/internal/app"
@@ -61,7 +60,9 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	job := build.Job{App: name, Owner: cacheOwner(name, entry, by), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
+	job := build.Job{App: name, Owner: cacheOwner(entry.ID, by), Plan: asked.Plan, HeldBytes: a.Bundles.SizeOfAll(held)}
+	job.OwnerOfFiles = func(built string) string { return firstCacheOwner(name, built, by) }
+	job.Earlier = current.Bundle
 	if job.Release, err = asked.Change.Apply(current); err != nil {
 		return badRequest(err)
 	} else if by.account() != "" {
@@ -89,21 +90,27 @@ func (a *API) build(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// cacheOwner tells tokens apart too, since a name that was never deployed passes on within one tenure.
-func cacheOwner(name string, entry directory.App, by caller) string {
-	return fmt.Sprintf("%s.%s.%x", name, cmp.Or(string(by.account()), strconv.FormatUint(entry.Tenure, 10)), sha256.Sum256([]byte(name+" "+by.token)))
+// cacheOwner names the cache of an app's builds by one token.
+func cacheOwner(id app.ID, by caller) string {
+	if id == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s+%x", id, sha256.Sum256([]byte(string(id)+" "+by.token)))
 }
 
-// IsCacheOwnerGone reports whether the directory confirms that the app of a build's cache has lost its name.
+// firstCacheOwner names the cache of a build that came before its app. Only a release with that build's very files finds it.
+func firstCacheOwner(name, built string, by caller) string {
+	return fmt.Sprintf("%s.first+%x", name, sha256.Sum256([]byte(built+" "+by.token)))
+}
+
+// IsCacheOwnerGone reports whether the directory confirms that the app of a build's cache is. No build finds a cache of an earlier release.
 func IsCacheOwnerGone(ctx context.Context, d *directory.Directory, owner string) bool {
-	name, rest, _ := strings.Cut(owner, ".")
-	then, _, _ := strings.Cut(rest, ".")
-	if strings.Contains(then, "-") { // an account's ID
-		entry, err := d.Lookup(ctx, name)
-		return errors.Is(err, directory.ErrNotFound) || err == nil && string(entry.ID.Account()) != then
+	id, _, isCurrent := strings.Cut(owner, "+")
+	if !isCurrent {
+		return true
 	}
-	now, err := d.Tenure(ctx, name)
-	return err == nil && strconv.FormatUint(now, 10) != then
+	entry, err := d.Lookup(ctx, app.ID(id).Name())
+	return errors.Is(err, directory.ErrNotFound) || err == nil && string(entry.ID) != id && !strings.HasSuffix(id, ".first")
 }
 
 func (a *API) runBuild(ctx context.Context, job build.Job) (digest string, err error) {
@@ -114,18 +121,15 @@ func (a *API) runBuild(ctx context.Context, job build.Job) (digest string, err e
 	return digest, err
 }
 
-// appToBuild returns the app's entry and releases. One that does not exist yet has only the tenure that it will get.
+// appToBuild returns the app's entry and releases. One that does not exist yet has only the tenure that a limited token gives it.
 func (a *API) appToBuild(r *http.Request) (entry directory.App, releases []app.Release, err error) {
 	name, by := r.PathValue("name"), callerOf(r)
 	named, err := a.namedApp(r)
 	if errors.Is(err, route.ErrNoApp) {
 		if by.account() != "" {
 			return entry, nil, a.accounts().CheckRoom(r.Context(), by.account())
-		} else if entry.Tenure = by.grant.Tenures[name]; by.limited {
-			return entry, nil, nil
 		}
-		entry.Tenure, err = a.Cluster.Directory.NextTenure(r.Context(), name)
-		return entry, nil, err
+		return directory.App{Tenure: by.grant.Tenures[name]}, nil, nil
 	} else if err != nil {
 		return entry, nil, err
 	} else if err := cmp.Or(checkOwner(named.ID, by.account()), a.refuseSuspendedAnywhere(r, named)); err != nil {
@@ -178,7 +182,7 @@ func (a *API) filesOf(call stackCall, code *client.Code, current, next app.Relea
 	after := a.lenderAmong(ctx, current, a.Stacks.Replicas(call.id))
 	if len(code.Build) > 0 {
 		steps := []plan.Step{{Title: plan.BuildTitle, Argv: code.Build}}
-		return a.runBuild(ctx, build.Job{App: call.id.Name(), Owner: string(call.id), Release: next, Plan: plan.Plan{Steps: steps}, After: after, HeldBytes: heldBytes, Output: out})
+		return a.runBuild(ctx, build.Job{App: call.id.Name(), Release: next, Plan: plan.Plan{Steps: steps}, After: after, HeldBytes: heldBytes, Output: out})
 	} else if after == "" && (!a.mayBorrow(a.Stacks.Replicas(call.id)) || a.Bundles.PackageBytes(next.Bundle) < leastSharedUploadBytes) { // else it is packed anew to be pooled
 		return next.Bundle, nil
 	}

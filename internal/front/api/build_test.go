@@ -5,15 +5,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/cluster/directory"
+	"tidewell/internal/app"
 )
 
-func TestACacheIsForOneTokenAndTenure(t *testing.T) {
+func TestACacheIsForOneTokenAndApp(t *testing.T) {
 	owners := map[string]bool{}
+	ids := []app.ID{app.AccountID("").NewApp("shop"), app.AccountID("").NewApp("shop")}
 	for _, token := range []string{"", "first", "second", "first"} {
-		for tenure := range uint64(2) {
-			owners[cacheOwner("shop", directory.App{Tenure: tenure}, caller{token: token})] = true
+		for i, id := range ids {
+			owners[cacheOwner(id, caller{token: token})] = true
+			owners[firstCacheOwner("shop", []string{"these files", "others"}[i], caller{token: token})] = true
 		}
 	}
-	require.Len(t, owners, 6)
+	require.Len(t, owners, 12)
+	require.Empty(t, cacheOwner("", caller{}), "a new app finds no cache")
 }

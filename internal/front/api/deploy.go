@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,7 +34,7 @@ func readChange(call stackCall) (change client.Change, err error) {
 		return change, badRequest(err)
 	}
 	change.IsFirst, change.IsDetected = call.URL.Query().Get("first") == "true", call.URL.Query().Get("detected") == "true"
-	change.Began, err = readBegan(call)
+	err = readOrder(call, &change)
 	return change, err
 }
 
@@ -170,6 +169,8 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 		}
 		if err != nil && begun {
 			err = explain(err) // and so final, whatever caused it
+		} else {
+			err = askToWait(change, err)
 		}
 		if err != nil && first {
 			a.undoCreate(call.Context(), call.id)
@@ -191,7 +192,10 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if call.unproven && !slices.Contains(kept, change.Code.Bundle) {
 		return next, failure(http.StatusForbidden, "these files are neither this app's, nor were they uploaded with this token to this node within the hour: upload them again")
 	}
-	if err := checkNotOvertaken(change, current, time.Now()); err != nil {
+	releases, err := verb.Releases(call.Context(), a.Stacks, call.id)
+	if err != nil {
+		return next, err
+	} else if err := checkNotOvertaken(change, releases, time.Now()); err != nil {
 		return next, err
 	}
 	if change.Rollback != 0 {
@@ -212,9 +216,10 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if next, err = change.Apply(base); err != nil {
 		return next, badRequest(err)
 	}
-	if change.Code != nil || change.Rollback != 0 {
-		next.OrderedUnixMS = cmp.Or(change.Began, time.Now()).UnixMilli()
+	if err := checkUndoesNothing(change, releases, next, time.Now()); err != nil {
+		return next, err
 	}
+	stampOrder(&next, change, current)
 	if err := a.boundRelease(call, &next, current, change); err != nil {
 		return next, err
 	}
@@ -232,6 +237,11 @@ func (a *API) nextRelease(call stackCall, change client.Change, base app.Release
 	if change.Code != nil {
 		if next.Bundle, err = a.filesOf(call, change.Code, current, next, kept, out); err != nil {
 			return next, err
+		}
+		if change.Outset.Version != current.Version && a.Bundles.Borrows(next.Bundle) { // it may have the times of a release before the current one
+			if next.Bundle, err = a.Bundles.DatedAfter(ctx, next.Bundle, a.lenderAmong(ctx, current, replicas), a.heldBytes(call.id, kept)); err != nil {
+				return next, err
+			}
 		}
 		next.Borrows = a.Bundles.Borrows(next.Bundle)
 	} else if change.Persist != nil || change.Scratch != nil {
@@ -265,5 +275,8 @@ func (a *API) earlierRelease(id app.ID, version, current int) (app.Release, erro
 
 func (a *API) releases(w http.ResponseWriter, call stackCall) error {
 	releases, err := verb.Releases(call.Context(), a.Stacks, call.id)
+	if len(releases) > 0 {
+		w.Header().Set(client.OutsetHeader, client.Outset{Version: releases[len(releases)-1].Version, UnixMS: time.Now().UnixMilli()}.String())
+	}
 	return Answer(w, append([]app.Release{}, releases...), err)
 }

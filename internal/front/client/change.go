@@ -55,8 +55,9 @@ type Change struct {
 	// Turn has true for what is to be on, and false for what is to be off. A rollback changes neither.
 	Turn map[app.Activity]bool `json:"turn,omitempty"`
 
-	// Began, if set, is when the caller set about a deploy. It is refused if one that began later has ended first.
-	Began time.Time `json:"-"`
+	// Began, if set, is when the caller set about the change. It waits for others, and is refused if it would undo one that began later. Begin sets both.
+	Began  time.Time `json:"-"`
+	Outset Outset    `json:"-"`
 	// IsFirst says that it sets a new app up. It is refused if the app has a release by then.
 	IsFirst bool `json:"-"`
 	// IsDetected says that the app's owner has not written Code.Migrate, which may then connect only to the app's own servers.

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -48,7 +47,7 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	}
 	var end End
 	err := c.whileBusy(ctx, out, func() (err error) {
-		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"+change.orderQuery()), change, out)
+		end, err = c.watch(ctx, http.MethodPost, appPath(name, "/releases"+change.query()), change, out)
 		return err
 	})
 	if lost, ok := errors.AsType[*streamLost](err); ok && lost.recording != nil {
@@ -57,12 +56,9 @@ func (c *Client) Deploy(ctx context.Context, name string, change Change, out io.
 	return end, err
 }
 
-// orderQuery sends Began as an age, so that the caller's clock does not matter.
-func (c Change) orderQuery() string {
-	query := url.Values{}
-	if !c.Began.IsZero() {
-		query.Set("age", time.Since(c.Began).Round(time.Millisecond).String())
-	}
+// query has what an earlier node is to ignore.
+func (c Change) query() string {
+	query := c.orderQuery()
 	if c.IsFirst {
 		query.Set("first", "true")
 	}
@@ -86,12 +82,22 @@ func (c *Client) whileBusy(ctx context.Context, out io.Writer, call func() error
 			return err
 		}
 		if gap == firstBusyGap && out != nil {
-			fmt.Fprintln(out, "The cluster is busy; waiting for a turn.")
+			fmt.Fprintln(out, busyNotice(refusal))
 		}
 		if !wait.For(ctx, gap/2+rand.N(gap)) {
 			return err
 		}
 	}
+}
+
+// AppIsBusy begins the refusal of a change that is to wait for another.
+const AppIsBusy = "another deploy of this app is running, or a restore"
+
+func busyNotice(refusal *Error) string {
+	if refusal != nil && strings.HasPrefix(refusal.Error(), AppIsBusy) {
+		return "Waiting for another deploy of this app, or a restore, to end."
+	}
+	return "The cluster is busy; waiting for a turn."
 }
 
 // learnFate looks for a release that was being recorded when its node was lost.

@@ -16,7 +16,10 @@ import (
 func (c Change) Overruled(base app.Release) (names []string) {
 	for name, value := range c.FileEnv {
 		_, isReplaced := c.SetEnv[name]
-		if present, isSet := base.Env[name]; isSet && cmp.Or(base.EnvReferences[name], present) != value && !base.EnvFromFile[name] && !isReplaced {
+		typed, refers := base.EnvReferences[name]
+		present, isSet := base.Env[name]
+		isSame := cmp.Or(typed, present) == value && refers == slices.Contains(c.Refer, name) // a .env's ${DATABASE_URL} is text
+		if isSet && !isSame && !base.EnvFromFile[name] && !isReplaced {
 			names = append(names, name)
 		}
 	}

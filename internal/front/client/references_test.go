@@ -27,6 +27,7 @@ func TestAReferenceLastsUntilItsVariableIsSetAgain(t *testing.T) {
 
 	apply(client.Change{SetEnv: fromFile.FileEnv, Refer: fromFile.Refer})
 	require.Empty(t, fromFile.Overruled(r))
+	require.Equal(t, "redis://127.0.0.1:6379 ${REDIS_URL}", apply(client.Change{FileEnv: fromFile.FileEnv}), "a .env's line is text, and no repeat of a reference")
 	apply(client.Change{UnsetEnv: []string{"A"}})
 	require.Empty(t, r.Env)
 }

@@ -105,7 +105,7 @@ var calls = map[string]call{
 	"read-releases":  {summary: "List an app's releases with their variables, the oldest first.", answer: []app.Release{}},
 	"deploy": {
 		summary: "Make a release, and with code the app if there is none. An empty body restarts it, and rollback goes back to a version, or with -1 to the one before.",
-		query:   "age first detected", body: client.Change{}, answer: events,
+		query:   "age outset first detected", body: client.Change{}, answer: events,
 	},
 	"run":                  {summary: "Run a command beside an app.", answer: upgraded},
 	"tunnel":               {summary: "Connect to an app's database or cache.", answer: upgraded},
@@ -161,7 +161,8 @@ var parameters = map[string]parameter{
 	"slow":       {about: "Only those that took this long, such as 500ms."},
 	"node=home":  {about: "The new home's name.", isRequired: true},
 	"first":      {about: "With true, the deploy is refused if the app has a release already."},
-	"age":        {about: "The time since the deploy began, such as 90s. It is refused if one that began later has ended first."},
+	"age":        {about: "The time since the deploy began, such as 90s. It then gets 429 while another runs, and is refused if it would undo one that began later."},
+	"outset":     {about: "The header Tidewell-Outset that came with the app's releases as the deploy began. It is more exact than age."},
 	"detected":   {about: "With true, the migration can connect only to the app's own servers."},
 	"label":      {about: "The point's label.", isRequired: true},
 	"to":         {about: "A point's number or label, a time, or an age.", isRequired: true},

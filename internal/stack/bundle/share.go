@@ -167,11 +167,14 @@ func (s *Store) lendUnchanged(ctx context.Context, items []item, current string)
 		return ""
 	}
 	sizes := make([]int64, len(items)) // each with its entry, and zero unless it is unchanged
+	folders := plainFolders(items, before.Name(), parentDir)
 	var comparing errgroup.Group
 	for first := range comparers {
 		comparing.Go(func() error {
 			for i := first; i < len(items) && ctx.Err() == nil; i += comparers {
-				sizes[i] = unchangedBytes(items[i], before, loan{parentDir, items[i].name})
+				if folders[path.Dir(items[i].name)] {
+					sizes[i] = unchangedBytes(items[i], before, loan{parentDir, items[i].name})
+				}
 			}
 			return nil
 		})
@@ -190,6 +193,20 @@ func (s *Store) lendUnchanged(ctx context.Context, items []item, current string)
 		}
 	}
 	return parent
+}
+
+// plainFolders has those of the items' folders that each of dirs has with no link on the way. A file behind a link has no mask, and so no time.
+func plainFolders(items []item, dirs ...string) map[string]bool {
+	plain := map[string]bool{".": true}
+	for _, it := range items {
+		if it.entry.IsDir() && plain[path.Dir(it.name)] {
+			plain[it.name] = !slices.ContainsFunc(dirs, func(dir string) bool {
+				info, err := os.Lstat(path.Join(dir, it.name))
+				return err != nil || !info.IsDir()
+			})
+		}
+	}
+	return plain
 }
 
 func unchangedBytes(it item, before *os.Root, lent loan) int64 {

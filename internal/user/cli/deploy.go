@@ -35,7 +35,6 @@ type deployVerb struct {
 }
 
 func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
-	began := time.Now()
 	if err := app.CheckName(v.App.Name); err != nil {
 		return err
 	}
@@ -45,6 +44,10 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 			return err
 		}
 		api = api.For(owner.ID)
+	}
+	begun, err := api.Begin(ctx, v.App.Name)
+	if err != nil {
+		return err
 	}
 	if v.Image == "" {
 		v.Folder = cmp.Or(v.Folder, ".")
@@ -91,7 +94,7 @@ func (v *deployVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	change.Home, change.Began = v.Node, began
+	change.Home, change.Began, change.Outset = v.Node, begun.Began, begun.Outset
 	err = release(ctx, api, v.App.Name, change)
 	namePostDeploy(postDeploy, v.App.Name, err == nil)
 	return adviseOnTmp(err)
@@ -178,6 +181,13 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 
 // release applies a change and reports it. Every verb that makes a release ends here.
 func release(ctx context.Context, api *client.Client, name string, change client.Change) error {
+	if change.Began.IsZero() {
+		begun, err := api.Begin(ctx, name)
+		if err != nil {
+			return err
+		}
+		change.Began, change.Outset = begun.Began, begun.Outset
+	}
 	end, err := api.Deploy(ctx, name, change, os.Stderr)
 	if err != nil {
 		return err

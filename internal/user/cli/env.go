@@ -58,7 +58,11 @@ func (v *envSetVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	change := client.Change{Note: "set " + strings.Join(slices.Sorted(maps.Keys(env)), ", "), SetEnv: env}
+	change, err := api.Begin(ctx, v.App.Name)
+	if err != nil {
+		return err
+	}
+	change.Note, change.SetEnv = "set "+strings.Join(slices.Sorted(maps.Keys(env)), ", "), env
 	if err := markReferences(ctx, api, v.App.Name, nil, &change); err != nil {
 		return err
 	}

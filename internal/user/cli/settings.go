@@ -35,6 +35,11 @@ func (v *settingsVerb) Run(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
+	begun, err := api.Begin(ctx, v.App.Name)
+	if err != nil {
+		return err
+	}
+	change.Began, change.Outset = begun.Began, begun.Outset
 	releases, err := api.Releases(ctx, v.App.Name)
 	if err != nil {
 		return err

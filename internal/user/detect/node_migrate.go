@@ -1,10 +1,13 @@
 package detect
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -36,6 +39,15 @@ var (
 func migrateNode(f *folder, p packageJSON, given Given, found *App, usesPnP bool) {
 	web := given.Web + found.Web
 	if web == "" || given.isSecond || given.HasReleaseLine || p.migratesBy(web) {
+		return
+	}
+	if prismaMajor(f, p) >= 8 {
+		if strings.Contains(given.MigratedBy, "prisma") && given.Web == "" { // the new code may need its tables
+			f.fail("package.json", fmt.Errorf(`Prisma 8 has no migrate deploy, which each deploy has run so far: add a Procfile with the lines "web: %s" and "release: prisma db migrate"`, web)) //nolint:staticcheck // a name
+		}
+		if given.Web == "" || given.MayMigrate {
+			found.Notices = append(found.Notices, fmt.Sprintf(`Not running the migrations of Prisma 8 or later. Unless the app runs them by itself, give a Procfile the lines "web: %s" and "release: prisma db migrate".`, web))
+		}
 		return
 	}
 	var commands, suggested []string
@@ -73,6 +85,20 @@ func migrateNode(f *folder, p packageJSON, given Given, found *App, usesPnP bool
 		return
 	}
 	found.Notices = append(found.Notices, fmt.Sprintf(`Not running the migrations, since %s. Unless the app runs them by itself, add a Procfile with the lines "web: %s" and "release: %s".`, reason, web, line))
+}
+
+// prismaMajor returns the line of Prisma that will be installed, or zero. From 8 on it has no migrate deploy.
+func prismaMajor(f *folder, p packageJSON) int {
+	if !p.uses("prisma") {
+		return 0
+	}
+	asked := cmp.Or(textIn(p.DevDependencies, "prisma"), textIn(p.Dependencies, "prisma"))
+	locked := find(`(?m)(?:"node_modules/prisma":\s*\{\s*"version":\s*"|^  '?/?prisma[@/]|^"?prisma@.*:\s+version:? "?)(\d+)`, f.scan("package-lock.json", "pnpm-lock.yaml", "yarn.lock"))
+	if locked == "" && matches(`^(latest|next|\*|>[^<]*)$`, asked) {
+		return math.MaxInt
+	}
+	major, _ := strconv.Atoi(cmp.Or(locked, find(`^[\s^~=>v]*(\d+)`, asked)))
+	return major
 }
 
 // commands returns the ways in which the project runs the migrator, and whether it has that for PostgreSQL at all.

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +55,21 @@ func TestMigrationsRunOnlyWhereTheyCanDoNoHarm(t *testing.T) {
 			require.Contains(t, found, `"release: `+c.names+`"`, name)
 		}
 	}
+}
+
+func TestPrismasCommandFollowsItsVersion(t *testing.T) {
+	project := func(asked string) files {
+		return files{"server.js": "", "package.json": `{"devDependencies": {"prisma": "` + asked + `"}}`, "prisma/migrations/migration_lock.toml": `provider = "postgresql"`}
+	}
+	isNew := Given{MayMigrate: true}
+	for _, major := range []string{"7", "8"} {
+		want := map[string]string{"7": "release=prisma migrate deploy;", "8": `release=; .*"release: prisma db migrate"`}[major]
+		require.Regexp(t, want, describe(t, isNew, project("^"+major+".1.0")))
+		for name, lock := range map[string]string{
+			"package-lock.json": "{\"node_modules/prisma\": {\n\"version\": \"%.1.0\"}}", "pnpm-lock.yaml": "packages:\n  prisma@%.1.0:\n", "yarn.lock": "prisma@latest:\n  version \"%.1.0\"\n",
+		} {
+			require.Regexp(t, want, describe(t, isNew, merged(project("latest"), files{name: strings.Replace(lock, "%", major, 1)})), name)
+		}
+	}
+	require.Contains(t, describe(t, isNew, project("latest")), "prisma db migrate")
 }

@@ -77,6 +77,7 @@ func planPython(f *folder, given Given) App {
 	switch hasRequirements := f.first("requirements.txt") != ""; {
 	case f.first("uv.lock") != "":
 		with("uv", "sync --locked --no-dev --inexact", "uv.lock", "uv lock")
+		p.Steps[len(p.Steps)-2].Command += " && " + installerDir + "/bin/uv cache prune -q" // or the files of each wheel that was built pile up
 		p.Env = merged(p.Env, map[string]string{"UV_PROJECT_ENVIRONMENT": venvDir, "UV_PYTHON": venvDir + "/bin/python", "UV_PYTHON_DOWNLOADS": "never", "UV_COMPILE_BYTECODE": "1", "UV_LINK_MODE": "copy"})
 	case f.first("poetry.lock") != "" || project.Tool.Poetry != nil && !hasRequirements:
 		arguments := "install --only main --no-interaction --compile"
