@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,16 +14,21 @@ const lullHold, maxReprieves = time.Second, 2
 
 // awaitLull looks for a moment at which the version can stop without a slow request keeping all others waiting.
 // It returns the time that the connections which are left should get. New ones may be held until release.
-func (p *process) awaitLull(ctx context.Context) (drain time.Duration, release func()) {
+func (p *process) awaitLull(ctx context.Context, grace time.Duration) (drain time.Duration, release func()) {
 	began := time.Now()
-	for reprieves := 0; p.outlastRequests(ctx, drainLimit); reprieves++ {
+	for reprieves := 0; ; reprieves++ {
+		present := p.connections()
+		if !outlast(ctx, grace, present) {
+			release = p.holdDials()
+			p.outlastNewRequests(ctx, grace, present)
+			return streamsDrainLimit, release
+		}
 		release = p.holdDials()
-		if reprieves == maxReprieves || time.Since(began) >= drainLimit || p.outlastRequests(ctx, lullHold) {
-			return drainLimit, release
+		if reprieves == maxReprieves || time.Since(began) >= grace || outlast(ctx, lullHold, p.connections()) {
+			return grace, release
 		}
 		release()
 	}
-	return streamsDrainLimit, func() {}
 }
 
 func (p *process) holdDials() (release func()) {
@@ -33,16 +39,33 @@ func (p *process) holdDials() (release func()) {
 	return func() { close(held) }
 }
 
-// outlastRequests lets a version serve on until its present connections have closed. It reports whether they did in time.
-func (p *process) outlastRequests(ctx context.Context, limit time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	var present []chan struct{}
+// connections returns the present ones, each of which closes after its request.
+func (p *process) connections() map[chan struct{}]dialling {
 	p.in.mu.Lock()
-	for closed := range p.dialled {
-		present = append(present, closed)
-	}
+	present := maps.Clone(p.dialled)
 	p.in.mu.Unlock()
 	p.in.web.closeIdle()
-	return !slices.ContainsFunc(present, func(closed chan struct{}) bool { return wait.On(ctx, closed) != nil })
+	return present
+}
+
+// outlast reports whether the connections have closed in time.
+func outlast(ctx context.Context, limit time.Duration, connections map[chan struct{}]dialling) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(connections)), func(closed chan struct{}) bool { return wait.On(ctx, closed) != nil })
+}
+
+// outlastNewRequests gives their grace to those that have come since the others began to get theirs. It does not wait for streams.
+func (p *process) outlastNewRequests(ctx context.Context, grace time.Duration, others map[chan struct{}]dialling) {
+	ctx, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	for closed, conn := range p.connections() {
+		if _, hadItsGrace := others[closed]; !hadItsGrace {
+			select {
+			case <-closed:
+			case <-conn.streaming:
+			case <-ctx.Done():
+			}
+		}
+	}
 }

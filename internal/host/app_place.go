@@ -63,7 +63,7 @@ func (p *place) Vacate(ctx context.Context) error {
 	a.endStart() // first, since a version that comes up after all may be given a slow request
 	if current := a.process; current != nil {
 		a.in.mu.Unlock()
-		drain, release = current.awaitLull(ctx)
+		drain, release = current.awaitLull(ctx, drainLimit)
 		if err := context.Cause(ctx); err != nil {
 			release()
 			return err

@@ -15,12 +15,19 @@ import (
 
 var errEndedByForce = errors.New("the app was stopped or killed")
 
+// dialling is what a process knows of one of the node's connections to it.
+type dialling struct {
+	cut       func()
+	streaming chan struct{} // closed once it may stay open for ever
+}
+
 // dialledConn is a connection from the node to a process.
 type dialledConn struct {
 	*net.TCPConn
 	to          *process
 	memoryKills int // before it was dialled
 	release     func()
+	noteStream  func()
 	upgraded    atomic.Bool
 }
 
@@ -46,7 +53,13 @@ func (c *dialledConn) mayBeForced() bool {
 }
 
 // NoteUpgrade is a part of upstream.AppConn.
-func (c *dialledConn) NoteUpgrade() { c.upgraded.Store(true) }
+func (c *dialledConn) NoteUpgrade() {
+	c.upgraded.Store(true)
+	c.noteStream()
+}
+
+// NoteEvents is a part of upstream.AppConn.
+func (c *dialledConn) NoteEvents() { c.noteStream() }
 
 // IsHeld is a part of upstream.AppConn.
 func (c *dialledConn) IsHeld() bool { return c.to.net.box.HoldsOtherEnd(c.TCPConn) }
@@ -61,13 +74,15 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 	closed := make(chan struct{})
 	hangUp := sync.OnceFunc(func() { p.hangUp(closed) })
 	var uncut context.Context
+	own := dialling{streaming: make(chan struct{})}
 	p.in.mu.Lock()
 	if held := p.held; held != nil && !wait.Closed(held) {
 		p.in.mu.Unlock()
 		return nil, wait.On(ctx, held) == nil, context.Cause(ctx)
 	}
 	if retired = p.drained != nil; !retired {
-		uncut, p.dialled[closed] = context.WithCancel(context.Background())
+		uncut, own.cut = context.WithCancel(context.Background())
+		p.dialled[closed] = own
 	}
 	p.in.mu.Unlock()
 	if retired {
@@ -83,7 +98,7 @@ func (p *process) dial(ctx context.Context) (conn net.Conn, retired bool, err er
 		hangUp()
 		return nil, false, fmt.Errorf("connect to %s: %w", p.source, err)
 	}
-	dialled := &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp}
+	dialled := &dialledConn{TCPConn: tcp, to: p, memoryKills: kills, release: hangUp, noteStream: sync.OnceFunc(func() { close(own.streaming) })}
 	context.AfterFunc(uncut, func() { _ = dialled.Close() })
 	return dialled, false, nil
 }
@@ -104,8 +119,8 @@ func (p *process) shutOut(ctx context.Context) (letIn func(), _ error) {
 	p.in.mu.Lock()
 	dialled := maps.Clone(p.dialled)
 	p.in.mu.Unlock()
-	for closed, cut := range dialled {
-		cut()
+	for closed, conn := range dialled {
+		conn.cut()
 		if err := wait.On(ctx, closed); err != nil {
 			return letIn, err
 		}

@@ -90,8 +90,8 @@ type process struct {
 	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
 
 	// Guarded by Instance.mu: the open connections from Dial.
-	dialled map[chan struct{}]func() // each is closed with its connection, which its function cuts
-	held    chan struct{}            // unless nil, new connections wait until it is closed
+	dialled map[chan struct{}]dialling // each is closed with its connection
+	held    chan struct{}              // unless nil, new connections wait until it is closed
 
 	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
 
@@ -137,7 +137,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	if p.isOfApp() {
 		output.adviseIn(in.log, advice.ForApp(advice.Place{Dir: p.Dir, OwnRoot: p.imageRoot != ""}))
 	}
-	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]func(){}, gone: make(chan struct{})}
+	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]dialling{}, gone: make(chan struct{})}
 	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}
 	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
 		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"tidewell/internal/front/proxy"
@@ -98,3 +100,14 @@ func (d *door) serve(server *http.Server) {
 }
 
 func (d *door) port() int { return d.listener.Addr().(*net.TCPAddr).Port }
+
+// shutAll has the doors, of which some may be nil, take no more requests from the same moment on. It waits for those that they have.
+func shutAll(ctx context.Context, doors ...*door) {
+	var shutting sync.WaitGroup
+	defer shutting.Wait()
+	for _, d := range doors {
+		if d != nil {
+			shutting.Go(func() { _ = d.server.Shutdown(ctx) })
+		}
+	}
+}

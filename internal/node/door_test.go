@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -66,4 +67,20 @@ func TestADoorRefusesHTTP2AndKeepsNoClientFromTheRealServer(t *testing.T) {
 	d.serveApps(&http.Server{Handler: http.NotFoundHandler(), Protocols: protocols}, nil)
 	defer d.server.Close()
 	require.Eventually(t, func() bool { return status() == http.StatusNotFound }, time.Minute, time.Millisecond)
+}
+
+func TestAStreamAtOneDoorKeepsNoOtherOpen(t *testing.T) {
+	streaming, otherIsShut := make(chan struct{}), make(chan struct{})
+	plain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		close(streaming)
+		<-otherIsShut
+	}))
+	secure := httptest.NewServer(http.NotFoundHandler())
+	secure.Config.RegisterOnShutdown(func() { close(otherIsShut) })
+	go plain.Client().Get(plain.URL) //nolint:errcheck,bodyclose // it only keeps the door busy
+	<-streaming
+	ctx, cancel := context.WithTimeout(t.Context(), drainTimeout)
+	defer cancel()
+	shutAll(ctx, &door{server: plain.Config}, nil, &door{server: secure.Config})
+	require.NoError(t, ctx.Err())
 }

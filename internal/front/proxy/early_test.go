@@ -84,6 +84,7 @@ type heldConn struct {
 	asked *atomic.Int64
 }
 
+func (heldConn) NoteEvents()    {}
 func (heldConn) NoteUpgrade()   {}
 func (c heldConn) IsHeld() bool { c.asked.Add(1); return true }
 

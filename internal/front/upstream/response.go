@@ -23,6 +23,8 @@ var errHeaderTooLong = errors.New("the response header is over 1 MiB")
 type AppConn interface {
 	// NoteUpgrade says that the connection carries HTTP no longer.
 	NoteUpgrade()
+	// NoteEvents says that it carries a response that may never end.
+	NoteEvents()
 	// IsHeld reports whether the app still has its end open, if only to read.
 	IsHeld() bool
 }
@@ -100,6 +102,14 @@ func (r *Response) Discard() {
 	if !r.reusable || !r.bodySent.Load() || r.CopyTo(io.Discard, nil) != nil {
 		r.reusable = false
 		duplex.ResetOnClose(r.conn.socket, true)
+	}
+}
+
+// NoteEvents tells the app's connection, which is then not used again.
+func (r *Response) NoteEvents() {
+	if app, ok := r.conn.socket.(AppConn); ok {
+		app.NoteEvents()
+		r.reusable = false
 	}
 }
 

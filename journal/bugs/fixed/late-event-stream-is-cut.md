@@ -1,0 +1,13 @@
+# A drain or an orderly restart cut every event stream that began after the order, however short.
+
+Status: fixed. Rank C.
+
+**Found by** a tester, a model: 15 of 40 answers of 3 s, as a chat with a language model sends them. The same bytes under another content type were whole.
+
+**Cause.** `text/event-stream` was taken for endless, as a WebSocket is, and an endless visit that comes late is not waited for.
+
+**Fix.** Only an upgrade or a tunnel is endless. An event stream is waited for as a slow request is.
+
+**Cost.** One that really is endless now delays a hand-over by up to 10 s, in which new requests for its route are held. Long polls have always done that.
+
+**Test.** `TestAnOrderlyStopLetsShortEventStreamsEnd`.
