@@ -134,6 +134,9 @@ func (v Visit) Flush(ctx context.Context) error { return v.user.Flush(ctx) }
 // SetQuota changes the limit of every volume.
 func (v Visit) SetQuota(bytes int64) { v.user.SetQuota(bytes) }
 
+// SetStage gives a volume room for a restore, or with nil takes that back.
+func (v Visit) SetStage(part app.Part, stage *volume.Stage) { v.user.SetStage(part, stage) }
+
 // SetTimes dates a file of the app's, which some program of this epoch has written.
 func (v Visit) SetTimes(path string, times volume.Times) error {
 	return v.user.SetTimes(path, times)

@@ -25,7 +25,7 @@ const RestoreRoom = 3
 
 const dumpBufferBytes = 64 << 10
 
-// A restore raises the disk limit and keeps the stack awake, so it must end.
+// A restore takes room beyond the disk limit and keeps the stack awake, so it must end.
 const stallLimit, loadLimit = 2 * time.Minute, 24 * time.Hour
 
 var (
@@ -81,6 +81,8 @@ type Source struct {
 	CheckRoom func(_ app.Part, addedBytes int64) error
 	// BeforeSwap, if set, keeps the old data once the app has stopped.
 	BeforeSwap func(context.Context) error
+	// AfterSwap, if set, is called once the old files are gone.
+	AfterSwap func()
 }
 
 // LoadBackup builds a new database and /data beside the old ones, while the app serves.
@@ -130,6 +132,9 @@ func (k *Keeper) replace(ctx context.Context, r replacement, b Source, excused f
 			k.step(k.opts.Lifetime, app.Web, nil, nil, "drop_staging"), k.step(k.opts.Lifetime, app.DB, nil, nil, "drop_cluster"))
 	}
 	err = errors.Join(k.step(k.opts.Lifetime, app.Web, nil, nil, "drop_staging"), b.Flush(k.opts.Lifetime))
+	if b.AfterSwap != nil {
+		b.AfterSwap()
+	}
 	if !b.Static {
 		err = errors.Join(err, k.stack.App.Ensure(ctx))
 	}

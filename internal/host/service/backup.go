@@ -13,6 +13,9 @@ import (
 // StagingFolder is where in /data a restore keeps files that are not in place yet.
 const StagingFolder = ".tidewell-restore"
 
+// StagedClusters are the folders of the database's volume in which a restore makes its cluster, and then fills it.
+var StagedClusters = []string{"new", "restoring"}
+
 // StagedFiles is where in /data the step "stage_data" unpacks them.
 const StagedFiles = StagingFolder + "/data"
 

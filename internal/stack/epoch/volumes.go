@@ -26,6 +26,7 @@ type lazyMount struct {
 	// quotaBytes is at first the limit of the release that the instance began with.
 	quotaBytes int64
 	unlimited  int // callers for whom the limit is lifted
+	stage      atomic.Pointer[volume.Stage]
 	witness    trap.Witness
 	churn      volume.Churn
 	refusedAt  atomic.Pointer[time.Time] // when a disk last had no room for a write
@@ -79,7 +80,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		opts := volume.MountOptions{
 			Unlisted: service.StagingFolder, OnDiskFull: func() { lazy.refusedAt.Store(new(time.Now())) },
 
-			Dir: fmt.Sprintf("%s.%d.%s", e.ID, e.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(),
+			Dir: fmt.Sprintf("%s.%d.%s", e.ID, e.tenure.Epoch(), part), UID: uid, QuotaBytes: lazy.quota(), Stage: &lazy.stage,
 			DiskFree: e.node.DiskFree, OwnDiskFree: e.node.OwnDiskFree, Grant: &e.grant,
 			OnLoss: func(err error) { e.loseVolume(fmt.Errorf("%s volume: %w", part, err)) },
 		}
@@ -137,6 +138,12 @@ func (e *Epoch) SetQuota(bytes int64) {
 	for _, lazy := range []*lazyMount{e.mounts[app.Web], e.mounts[app.DB]} {
 		lazy.changeQuota(func() { lazy.quotaBytes = bytes })
 	}
+}
+
+// SetStage gives a volume room for a restore, or with nil takes that back.
+func (e *Epoch) SetStage(part app.Part, stage *volume.Stage) {
+	lazy := e.mounts[part]
+	lazy.changeQuota(func() { lazy.stage.Store(stage) })
 }
 
 // SetTimes dates a file of the app's, which some program of this epoch has written.

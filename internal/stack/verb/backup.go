@@ -96,25 +96,24 @@ func snapshotData(ctx context.Context, v stack.Visit, instance stack.Instance, c
 
 // LoadBackup replaces the database, and perhaps /data, and restarts the app. It fills in source's functions.
 func LoadBackup(ctx context.Context, v stack.Visit, source backup.Source) error {
-	return replaceData(ctx, v, source, func(instance stack.Instance, limit int64, source backup.Source) error {
+	return replaceData(ctx, v, source, func(instance stack.Instance, room stages, source backup.Source) error {
 		began := v.State().Applied
 		if err := markBefore(ctx, v, app.BeforeRestore, source.Notes); err != nil {
 			return err
 		}
-		v.SetQuota(backup.RestoreRoom * limit)
 		source.KeepTimes = keepingTimes(v)
-		source.BeforeSwap = func(ctx context.Context) error {
+		source.BeforeSwap = room.openingAfter(func(ctx context.Context) error {
 			if err := renewWayBack(ctx, v, began); err != nil {
 				fmt.Fprintf(source.Notes, "The point before this restore lacks what was written while it loaded: %v\n", err)
 			}
 			return nil
-		}
+		})
 		return instance.LoadBackup(ctx, source)
 	})
 }
 
-// replaceData completes source for a restore or an upgrade. That may raise the quota, whose limit is then set again.
-func replaceData(ctx context.Context, v stack.Visit, source backup.Source, replace func(_ stack.Instance, limit int64, _ backup.Source) error) error {
+// replaceData completes source for a restore or an upgrade.
+func replaceData(ctx context.Context, v stack.Visit, source backup.Source, replace func(stack.Instance, stages, backup.Source) error) error {
 	done, err := v.BeginChange()
 	if err != nil {
 		return err
@@ -132,7 +131,9 @@ func replaceData(ctx context.Context, v stack.Visit, source backup.Source, repla
 	if err != nil {
 		return err
 	}
-	defer v.SetQuota(limit)
+	room := setStages(v, limit)
+	source.AfterSwap = func() { room.end(v) }
+	defer room.end(v)
 	source.Notes, source.Flush, source.Static = v.Gated(ctx, source.Notes), v.Flush, current.Static != ""
 	source.CheckRoom = func(part app.Part, added int64) error {
 		const stagingBytes = 1 << 20 // for the restore's own files, beside those of a full volume
@@ -141,14 +142,13 @@ func replaceData(ctx context.Context, v stack.Visit, source backup.Source, repla
 		}
 		return nil
 	}
-	source.CheckSize = func() error {
-		after, err := usedBytes(v)
-		for part := range after {
-			err = cmp.Or(err, source.CheckRoom(part, after[part]-before[part]))
+	source.CheckSize = func() (err error) {
+		for part, stage := range room {
+			err = cmp.Or(err, source.CheckRoom(part, stage.Bytes()))
 		}
 		return err
 	}
-	return replace(instance, limit, source)
+	return replace(instance, room, source)
 }
 
 // renewWayBack adds to the restore's point, if it has one, what was written while it loaded.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -46,6 +47,8 @@ type MountOptions struct {
 	// SpareDeviceName, if not empty, stands in for a DeviceName that another mount on this machine has.
 	SpareDeviceName string
 	QuotaBytes      int64 // zero: no limit, not even DiskFree's
+	// Stage, which may be nil, has one while a restore loads.
+	Stage *atomic.Pointer[Stage]
 	// DiskFree returns the least room that a disk has left which the replicas cannot do without. It may be nil.
 	DiskFree func() int64
 	// OwnDiskFree, if set, returns this node's, which may be less. The volume leaves only the last of that.

@@ -87,6 +87,7 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 			return refusal(unix.ENOSPC)
 		}
 		f.lastInode++
+		f.stageNew(n)
 		f.count(n, n.cost())
 		f.nodes[n.number] = n
 		f.touch(n)
@@ -154,6 +155,9 @@ func (f *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *
 			err = f.checkFree(dir, name)
 		}
 		if err == nil {
+			err = f.checkStaysOnItsSide(n, dir.number, name)
+		}
+		if err == nil {
 			f.attach(dir, name, n)
 			f.hand(dir, name, n, out)
 		}
@@ -208,6 +212,12 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			return nil
 		case replaced != nil && !exchange && replaced.isDir() && replaced.size > 0:
 			return refusal(unix.ENOTEMPTY)
+		}
+		if err = f.checkStaysOnItsSide(moved, newDir.number, newName); err == nil && exchange {
+			err = f.checkStaysOnItsSide(replaced, oldDir.number, oldName)
+		}
+		if err != nil {
+			return err
 		}
 		f.detach(oldDir, oldName, moved)
 		if replaced != nil {

@@ -9,13 +9,13 @@ type Overdraft func(path string, sizeBytes, grownBytes uint64, beside func(name 
 
 // growth is a file that asks for room.
 type growth struct {
-	parent                uint64
+	inode, parent         uint64 // a name alone has no inode
 	name                  string
 	sizeBytes, grownBytes uint64
 }
 
 func (n *node) growthTo(sizeBytes uint64) growth {
-	return growth{parent: n.parent, name: n.name, sizeBytes: sizeBytes, grownBytes: n.grownBytes + sizeBytes - min(sizeBytes, n.size)}
+	return growth{inode: n.number, parent: n.parent, name: n.name, sizeBytes: sizeBytes, grownBytes: n.grownBytes + sizeBytes - min(sizeBytes, n.size)}
 }
 
 func (f *fileSystem) allowance(g growth) int64 {
@@ -70,7 +70,7 @@ func (f *fileSystem) account(n *node, change func()) {
 
 // count adds to what the volume holds. Dirty pages were accepted while there was room, and are no debt.
 func (f *fileSystem) count(n *node, bytes int64) {
-	if !f.cachesWrites() || f.quotaBytes == 0 || bytes == 0 {
+	if f.countStaged(n, bytes) || !f.cachesWrites() || f.quotaBytes == 0 || bytes == 0 {
 		f.usedBytes += bytes
 		return
 	}

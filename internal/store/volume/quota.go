@@ -70,7 +70,7 @@ func (f *fileSystem) room() (quota, disk int64) {
 	if f.quotaBytes == 0 {
 		return Unlimited, Unlimited
 	}
-	quota = f.quotaBytes - f.usedBytes + f.spared.bytes
+	quota = f.quotaLeft() + f.spared.bytes
 	if f.opts.DiskFree == nil {
 		return quota, Unlimited
 	}
@@ -120,7 +120,8 @@ func (f *fileSystem) noteRefusal() {
 
 // checkRoom refuses growth beyond the limits.
 func (f *fileSystem) checkRoom(g growth, growthBytes int64) error {
-	if room := f.leastRoom(); growthBytes > max(0, room) && growthBytes > room+f.overdraft(g, room) {
+	quota, disk := f.roomFor(g)
+	if room := min(quota, disk); growthBytes > max(0, room) && growthBytes > room+f.overdraft(g, room) {
 		return refusal(unix.ENOSPC)
 	}
 	return nil
@@ -128,6 +129,8 @@ func (f *fileSystem) checkRoom(g growth, growthBytes int64) error {
 
 // affordable returns how many of the blocks from first on may be written.
 func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirty bool) int {
+	g := n.growthTo((first + uint64(len(states))) * blockBytes)
+	quota, disk := f.roomFor(g)
 	var overdraft int64
 	var promised uint64 // the blocks before this one are not refused as growth
 	switch {
@@ -135,11 +138,10 @@ func (f *fileSystem) affordable(n *node, first uint64, states []blockState, dirt
 		return len(states) // steerWrites bounds them
 	case f.cachesWrites():
 		promised = blocksFor(n.size) // a checkpoint must be able to write any page that a table has
-		overdraft = f.overdraft(n.growthTo((first+uint64(len(states)))*blockBytes), f.leastRoom())
+		overdraft = f.overdraft(g, min(quota, disk))
 	case dirty:
 		overdraft = mappedOverdraftBytes
 	}
-	quota, disk := f.room()
 	unshare := f.roomToUnshare()
 	if dirty {
 		unshare += mappedOverdraftBytes
