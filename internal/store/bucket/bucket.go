@@ -115,6 +115,8 @@ func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) erro
 	err := b.read(ctx, name, func(opened io.Reader) error { return unpack(opened, use) })
 	if err == ErrWrongKey { //nolint:errorlint // a wrapped one is about another object, which use has read
 		err = b.whyLocked(ctx, name)
+	} else {
+		err = b.whyFailed(ctx, name, err)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s from the archive: %w", name, err)
@@ -124,38 +126,40 @@ func (b *Bucket) Read(ctx context.Context, name string, use func(io.Reader) erro
 
 // read passes an object to use once it is decrypted.
 func (b *Bucket) read(ctx context.Context, name string, use func(io.Reader) error) error {
+	return b.fetch(ctx, name, func(stored io.Reader) error {
+		opened, err := age.Decrypt(stored, b.open)
+		if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+			return ErrWrongKey
+		} else if err != nil {
+			return ErrDamaged
+		}
+		return use(opened)
+	})
+}
+
+// fetch passes an object to use as it is stored.
+func (b *Bucket) fetch(ctx context.Context, name string, use func(io.Reader) error) error {
 	ctx, dog, stop := watch(ctx)
 	defer stop()
 	content, err := b.store.get(ctx, name)
 	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+		return cmp.Or(context.Cause(ctx), error(storeFailure{err}))
 	}
 	defer content.Close()
 	defer context.AfterFunc(ctx, func() { _ = content.Close() })()
 	source := &watched{Reader: hookedReader{content, dog.restart, dog.pause}}
-	opened, err := age.Decrypt(source, b.open)
-	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
-		err = ErrWrongKey
-	} else if err != nil {
-		err = ErrDamaged
-	} else {
-		err = use(opened)
-	}
-	if source.err != nil {
-		return cmp.Or(context.Cause(ctx), source.err)
+	if err = use(source); source.err != nil {
+		return cmp.Or(context.Cause(ctx), error(storeFailure{source.err}))
 	}
 	return err
 }
 
-// Find is Read without the content, so it notices no damage.
+// Find is Read without the content, so it notices little damage.
 func (b *Bucket) Find(ctx context.Context, name string) error {
-	ctx, _, stop := watch(ctx)
-	defer stop()
-	content, err := b.store.get(ctx, name)
-	if err != nil {
-		return fmt.Errorf("find %s in the archive: %w", name, cmp.Or(context.Cause(ctx), err))
+	if err := b.whyFailed(ctx, name, b.fetch(ctx, name, func(io.Reader) error { return nil })); err != nil {
+		return fmt.Errorf("find %s in the archive: %w", name, err)
 	}
-	return content.Close()
+	return nil
 }
 
 func unpack(opened io.Reader, use func(io.Reader) error) error {
