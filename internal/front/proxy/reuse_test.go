@@ -99,15 +99,15 @@ func TestOneCallersRequestsShareAConnection(t *testing.T) {
 	})
 }
 
-func TestAnAppIsToldThatNoRequestFollowsABody(t *testing.T) {
+func TestAnAppIsNotToldToCloseAfterAnOrdinaryBody(t *testing.T) {
 	everyWay(t, func(t *testing.T, start func(http.HandlerFunc) *rig) {
 		client := start(func(w http.ResponseWriter, req *http.Request) {
 			_, _ = io.Copy(io.Discard, req.Body)
 			fmt.Fprint(w, req.Close)
 		}).keep(t)
 		large := strings.Repeat("x", 50_000)
-		require.Equal(t, "true", client.ask("POST /", "", "small"))
-		require.Equal(t, "true", client.ask("GET /", "", large[:2000]))
+		require.Equal(t, "false", client.ask("POST /", "", `{"year": 2026}`), "Jetty would then end its answer by closing, so that a failed one looked whole")
+		require.Equal(t, "false", client.ask("GET /", "", large[:2000]))
 		require.Equal(t, "false", client.ask("DELETE /", "", large[:10_000]), "closing with any body unread would cut the answer")
 		require.Equal(t, "false", client.ask("POST /", "Cookie: "+large[:7500]+"\r\n", large[:1000]), "a long head leaves a short body unread")
 		require.Equal(t, "false", client.ask("POST /", "", large), "it may answer an upload first, and then read it")
@@ -130,7 +130,7 @@ func TestABodyThatReadsAsARequestIsTheLastOnItsConnection(t *testing.T) {
 			"name=a&text=GET+/":                                         false,
 			"plain words":                                               false,
 		} {
-			for _, size := range []int{10_000, 100_000} {
+			for _, size := range []int{len(opening), 10_000, 100_000} {
 				body := opening + strings.Repeat("x", size-len(opening))
 				require.Equal(t, fmt.Sprint(isLast, size), client.ask("POST /", "", body), "%.40q", opening)
 			}

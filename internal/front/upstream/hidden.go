@@ -37,6 +37,9 @@ func readsAsRequest(opening []byte) bool {
 	return matches(requestStart, opening) || bytes.Contains(opening, []byte("HTTP/1.1\r\n")) || bytes.Contains(opening, []byte("HTTP/1.0\r\n"))
 }
 
+// firstReadBytes is how much a server takes in at once.
+const firstReadBytes = 4 << 10
+
 // judgeOpening calls endHead once, as soon as the body's first bytes tell whether it reads as a request. In doubt it does.
 // It returns the whole body.
 func judgeOpening(body io.Reader, endHead func(isRequest bool)) io.Reader {

@@ -55,7 +55,7 @@ func (c *Conn) Do(ctx context.Context, req *http.Request, gate Gate) (*Response,
 	switch {
 	case isHeld:
 		body, _ := io.ReadAll(held)
-		head.WriteString(headEnd(toApp && asksToClose(req, head.Len(), body)))
+		head.WriteString(headEnd(toApp && readsAsRequest(body)))
 		head.Write(body)
 	case toApp && req.ContentLength > 0 && req.Header["Expect"] == nil:
 		resp.headIsOpen = true

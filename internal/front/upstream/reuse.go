@@ -17,16 +17,3 @@ func leavesNothingBehind(req *http.Request, resp *http.Response) bool {
 func isPlainGet(req *http.Request) bool {
 	return req.Method == http.MethodGet && req.ContentLength == 0
 }
-
-// firstReadBytes is how much a server takes in at once.
-const firstReadBytes = 4 << 10
-
-// asksToClose reports whether an app is told that no request follows, so that it cannot take an unread body for one.
-// A server that is told so closes once it has answered, and if bytes are still unread its kernel drops the rest of
-// the answer. So a body qualifies only if it is read with the head, or could pass for a request.
-func asksToClose(req *http.Request, fieldBytes int, body []byte) bool {
-	const maxUploadBytes = 1 << 10
-	isUpload := len(body) > maxUploadBytes && (req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch)
-	isReadWithHead := len(body) > 0 && fieldBytes+len(headEnd(true))+len(body) <= firstReadBytes
-	return isReadWithHead && !isUpload && req.Header["Upgrade"] == nil || readsAsRequest(body)
-}
