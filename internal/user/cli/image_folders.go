@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -26,6 +27,11 @@ func fitFolders(ctx context.Context, api *client.Client, name string, image *oci
 		return err
 	}
 	image.Writable = folders.chosen
+	isData := func(name string) bool { return inSandbox(image.WorkDir, name) == app.DataDir }
+	if image.HasCodeInData() && slices.Contains(folders.chosen, app.DataDir) && !slices.ContainsFunc(p.persist.named, isData) {
+		return fmt.Errorf("the image's working folder %s is in /data, where no release changes a file once the app has written one, so later deploys would run old code: "+
+			"build the image with its code elsewhere, or give --persist /data if that folder has none", image.WorkDir)
+	}
 	if cmp.Or(change.SetEnv["HOME"], current.Env["HOME"]) != "" { // which overrides the image's
 		return image.ChooseHome("", io.Discard)
 	}

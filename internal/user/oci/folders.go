@@ -25,6 +25,13 @@ func (i *Image) Folder(name string) (string, error) {
 	return found, nil
 }
 
+// HasCodeInData reports whether the working folder has files, and lies in /data but in no VOLUME. Docker gives each container those anew.
+func (i *Image) HasCodeInData() bool {
+	work := i.whole(".")
+	isVolume := func(name string) bool { return app.Within(work, path.Join("/", name)) }
+	return app.Within(work, app.DataDir) && i.files.holdsFile(work) && !slices.ContainsFunc(slices.Collect(maps.Keys(i.config.Volumes)), isVolume)
+}
+
 func (i *Image) whole(name string) string {
 	if path.IsAbs(name) {
 		return path.Clean(name)

@@ -56,3 +56,15 @@ func TestAnImageWithAsyncpgGetsAPlainURL(t *testing.T) {
 		require.Equal(t, want, image.Env["TIDEWELL_PLAIN_DATABASE_URL"])
 	}
 }
+
+func TestCodeInDataIsToldFromAVolumesFiles(t *testing.T) {
+	for _, c := range []struct {
+		workDir, volume string
+		isCode          bool
+	}{{"/data/app", "/data/logs", true}, {"/data", "/data/logs", true}, {"/data/app", "/data", false}, {"/data/logs", "/data/app", false}, {"/srv", "/data/logs", false}} {
+		image := imageOf(t, "data/app/s.js=code srv/s.js=code")
+		image.WorkDir, image.config.Volumes = c.workDir, map[string]struct{}{c.volume: {}}
+		require.NoError(t, image.Flatten())
+		require.Equal(t, c.isCode, image.HasCodeInData(), c)
+	}
+}

@@ -1,0 +1,13 @@
+# An image with its code in `/data` went on running its first version, though each deploy succeeded.
+
+Status: fixed. Rank B.
+
+**Found by** a tester, a model, with `WORKDIR /data/app` and `VOLUME /data/logs`.
+
+**Cause.** Any `VOLUME` in `/data` made all of the image's `/data` a persisted folder. After one line of the log that was the app's own, and no release changed it.
+
+**Fix.** `deploy` refuses an image whose working folder has files, and lies in `/data` outside every `VOLUME`. `--persist /data` in that deploy says that those files are no code.
+
+**Left.** Code elsewhere in `/data` than the working folder is not recognised. `deploy` names its files as put aside.
+
+**Test.** `TestCodeInDataIsToldFromAVolumesFiles`.
