@@ -90,8 +90,9 @@ type process struct {
 	inTransferSince atomic.Pointer[time.Time] // see busyInTransfer
 
 	// Guarded by Instance.mu: the open connections from Dial.
-	dialled map[chan struct{}]dialling // each is closed with its connection
-	held    chan struct{}              // unless nil, new connections wait until it is closed
+	firstPID int                        // zero unless it has booted in this instance, and is the app's
+	dialled  map[chan struct{}]dialling // each is closed with its connection
+	held     chan struct{}              // unless nil, new connections wait until it is closed
 
 	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
 
@@ -234,7 +235,7 @@ func (p *process) boot(ctx context.Context) error {
 		return err
 	}
 	defer done()
-	cmd.Sync = p.in.syncer(p.program)
+	cmd.Sync, cmd.PID = p.in.syncer(p.program), p.choosePID()
 	if err := p.cell.Init.Spawn(cmd); err != nil {
 		return p.blame(err)
 	}

@@ -76,7 +76,7 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 	if program.yieldsFiles && in.spec.GuardFiles != nil {
 		defer in.spec.GuardFiles(proc.fenceUnlessFirst())()
 	}
-	cmd.Sync = in.syncer(program)
+	cmd.Sync, cmd.PID = in.syncer(program), proc.choosePID()
 	run := runToEnd
 	if program.terminal != nil {
 		run = program.terminal.run

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -35,10 +34,7 @@ func (r *Restored) launch() (*os.File, error) {
 	clocks := t.Call(unix.SYS_OPEN, clockOffsetsPath, unix.O_WRONLY).Note("open " + clockOffsetsPath)
 	t.Call(unix.SYS_WRITE, clocks, offsets, len(offsets)).Note("set the clocks")
 	t.Call(unix.SYS_CLOSE, clocks)
-	lastPID := strconv.Itoa(saved.LastPID)
-	pids := t.Call(unix.SYS_OPEN, lastPIDPath, unix.O_WRONLY).Allow()
-	t.Call(unix.SYS_WRITE, pids, lastPID, len(lastPID)).Allow()
-	t.Call(unix.SYS_CLOSE, pids).Allow()
+	t.SetLastPID(saved.LastPID)
 
 	file := t.Take(r.workspace.fd)
 	t.Take(treeEnd)

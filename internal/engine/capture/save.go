@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	lastPIDPath = "/proc/sys/kernel/ns_last_pid"
 	procReaders = 4
 )
 
@@ -268,7 +267,7 @@ func (s *saver) readLastPID() error {
 	t := &stub.Table{}
 	const digits = 16
 	text := t.Space(digits)
-	file := t.Call(unix.SYS_OPEN, lastPIDPath, unix.O_RDONLY).Allow()
+	file := t.Call(unix.SYS_OPEN, stub.LastPIDPath, unix.O_RDONLY).Allow()
 	t.Call(unix.SYS_READ, file, text, digits).Allow()
 	t.Call(unix.SYS_CLOSE, file).Allow()
 	if err := s.init.Run(t); err != nil {

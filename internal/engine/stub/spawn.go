@@ -1,11 +1,13 @@
 package stub
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +24,7 @@ type Command struct {
 	Env  []string
 	Dir  string
 	UID  int // also the group id; not 0
+	PID  int // those of its descendants follow. The default is the first that is free
 
 	// A nil file stands for the sandbox's /dev/null. The files are put in
 	// blocking mode, and the caller closes them.
@@ -45,7 +48,8 @@ func (i *Init) Spawn(c Command) error {
 	if slices.ContainsFunc(slices.Concat(c.Argv, c.Env, []string{c.Dir}), func(s string) bool { return strings.Contains(s, "\x00") }) {
 		return fmt.Errorf("spawn %s: an argument or variable contains a NUL byte", c.Argv[0])
 	}
-	if !i.mainPID.CompareAndSwap(0, firstChildPID) {
+	pid := cmp.Or(c.PID, firstChildPID)
+	if !i.mainPID.CompareAndSwap(0, int64(pid)) {
 		return fmt.Errorf("spawn %s: the namespace already has a main process", c.Argv[0])
 	}
 
@@ -58,7 +62,10 @@ func (i *Init) Spawn(c Command) error {
 	// Until it executes, the child shares the stub's memory, so the reply shows which of its steps failed.
 	t := &Table{}
 	child, failed, end := t.NewLabel(), t.NewLabel(), t.NewLabel()
-	t.Fork(unix.CLONE_VM|unix.CLONE_VFORK, unix.SIGCHLD, firstChildPID, child)
+	if pid != firstChildPID {
+		t.SetLastPID(pid)
+	}
+	t.Fork(unix.CLONE_VM|unix.CLONE_VFORK, unix.SIGCHLD, pid, child)
 	t.Jump(end)
 
 	t.Mark(child)
@@ -104,6 +111,17 @@ func (i *Init) Spawn(c Command) error {
 		return fmt.Errorf("spawn %s: %w", c.Argv[0], err)
 	}
 	return nil
+}
+
+// LastPIDPath has the pid that its reader's namespace gave out last.
+const LastPIDPath = "/proc/sys/kernel/ns_last_pid"
+
+// SetLastPID has new processes get the pids that follow, if the kernel lets it.
+func (t *Table) SetLastPID(pid int) {
+	text := strconv.Itoa(pid)
+	file := t.Call(unix.SYS_OPEN, LastPIDPath, unix.O_WRONLY).Allow()
+	t.Call(unix.SYS_WRITE, file, text, len(text)).Allow()
+	t.Call(unix.SYS_CLOSE, file).Allow()
 }
 
 func (t *Table) stringList(list []string) Ref {
