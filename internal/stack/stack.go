@@ -80,6 +80,8 @@ type Options struct {
 	Cramped func(peer.ID) bool
 	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.
 	ArchiveBases func(app.ID) ([]uint64, bool)
+	// ListedReplicas, if set, returns those that the directory has for a stack, and none if that is destroyed.
+	ListedReplicas func(context.Context, app.ID) ([]peer.ID, error)
 	// Clock may be nil.
 	Clock *clock.Clock
 	// UnseenTime, if set, is that of the node's uptime.Log.
@@ -171,6 +173,7 @@ func (m *Manager) Forget(id app.ID) error {
 	m.Kill(id)
 	m.tell(id, life.Forgotten{})
 	m.Keeper.Forget(id)
+	m.Outbox.Hurry(id)
 	m.note(id, func(n *notes) { *n = notes{} })
 	m.withdrawn.forget(id)
 	return m.Runner.Remove(id)

@@ -3,6 +3,7 @@ package stack
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,11 +40,16 @@ func usageIn(state ledger.State) Usage {
 type postedUsage struct {
 	ID     app.ID       `cbor:"1,keyasint"`
 	Report usage.Report `cbor:"2,keyasint"`
+	// FromOutside leaves it to the receiver to find the leader.
+	FromOutside bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (m *Manager) serveUsage() {
 	m.Outbox = usage.NewOutbox(m.ctx, m.Clock, m.postUsage)
 	peer.Handle(m.Peers, postUsageCall, func(ctx context.Context, _ peer.ID, posted postedUsage) (struct{}, error) {
+		if posted.FromOutside {
+			return struct{}{}, m.postAsReplica(ctx, posted.ID, posted.Report)
+		}
 		return struct{}{}, m.commitUsage(ctx, posted)
 	})
 	peer.Handle(m.Peers, settleUsageCall, func(ctx context.Context, _ peer.ID, id app.ID) (struct{}, error) {
@@ -78,24 +84,65 @@ func (m *Manager) claimedSession(id app.ID) *session {
 	return nil
 }
 
+// CountOutside counts what was used outside an epoch. A reader asks only the replicas, so a node that has lost its own sends that at once.
+func (m *Manager) CountOutside(id app.ID, more usage.Amounts) {
+	if m.Outbox.Add(id, more); !m.Groups.Holds(directory.GroupID(id)) {
+		m.Outbox.Hurry(id)
+	}
+}
+
+// ParkUsage ends a stop, once nothing is served. What no log takes now waits in a file.
+func (m *Manager) ParkUsage(path string) {
+	ctx, cancel := context.WithTimeout(context.Background(), settleTime)
+	defer cancel()
+	m.Outbox.SettleAll(ctx)
+	if parked, err := m.Outbox.Park(path); err != nil {
+		m.Logger.Error("usage could not be kept for the next start", "reports", parked, "error", err)
+	}
+}
+
 // postUsage gives a report to the replica that is likely to lead the log, or to lead it next, so that no owner is deposed.
 func (m *Manager) postUsage(ctx context.Context, id app.ID, report usage.Report) error {
+	if !m.Groups.Holds(directory.GroupID(id)) {
+		return m.postFromOutside(ctx, id, report)
+	}
+	return m.postAsReplica(ctx, id, report)
+}
+
+func (m *Manager) postAsReplica(ctx context.Context, id app.ID, report usage.Report) error {
 	state, err := m.Peek(id)
-	if errors.Is(err, ErrUnknown) || err == nil && (state.Destroyed || !m.countsUsage(id)) {
-		return nil
+	if err != nil || !m.countsUsage(id) {
+		return err
 	}
 	log, err := m.Groups.Open(directory.GroupID(id))
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	to := m.self
-	for _, node := range []peer.ID{state.Owner, log.Leader()} {
-		if slices.Contains(m.Replicas(id), node) && !m.isListedDown(node) {
-			to = node
+	to, replicas := m.self, m.Replicas(id)
+	if slices.Contains(replicas, state.Owner) && (state.Open || !m.isListedDown(state.Owner)) { // one that is listed as down may still serve
+		to = state.Owner
+	}
+	if leader := log.Leader(); slices.Contains(replicas, leader) && !m.isListedDown(leader) {
+		to = leader
+	}
+	_, err = peer.Call[struct{}](ctx, m.Peers, to, postUsageCall, postedUsage{ID: id, Report: report})
+	return err
+}
+
+// postFromOutside is for a node whose replica has left since it counted.
+func (m *Manager) postFromOutside(ctx context.Context, id app.ID, report usage.Report) error {
+	if m.ListedReplicas == nil {
+		return nil
+	}
+	replicas, err := m.ListedReplicas(ctx, id)
+	for _, node := range replicas {
+		if err = peer.ErrUnreachable; node != m.self && !m.isListedDown(node) {
+			if _, err = peer.Call[struct{}](ctx, m.Peers, node, postUsageCall, postedUsage{ID: id, Report: report, FromOutside: true}); err == nil {
+				break
+			}
 		}
 	}
-	_, err = peer.Call[struct{}](ctx, m.Peers, to, postUsageCall, postedUsage{id, report})
 	return err
 }
 
@@ -132,17 +179,31 @@ func (m *Manager) Usage(ctx context.Context, id app.ID) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	best := usageIn(state)
+	best, isEntered := usageIn(state), m.enterDiskOfSleeper(ctx, id, state)
 	copies, _ := askEach[Usage](ctx, m, settled, readUsageCall, id) // a follower hears of a commit a moment late
 	for _, copied := range copies {
 		if copied.Applied > best.Applied {
 			best = copied
 		}
 	}
-	if best.Unconfirmed = !confirmed || !allSettled; m.countsUsage(id) {
+	release, _ := state.Release()
+	mayBeParked := release.Static != "" && len(settled) < len(m.Replicas(id))
+	if best.Unconfirmed = !confirmed || !allSettled || !isEntered || mayBeParked; m.countsUsage(id) {
 		best.Level = max(best.Level, format.Seven)
 	}
 	return best, nil
+}
+
+// enterDiskOfSleeper begins the book of a stack that has slept since before usage was counted. It reports false if that fails.
+func (m *Manager) enterDiskOfSleeper(ctx context.Context, id app.ID, state ledger.State) bool {
+	release, deployed := state.Release()
+	if !deployed || state.Open || len(state.Usage.Rows) > 0 || state.HeldBytes() == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	since := min(max(release.Created.Unix(), state.History.Newest().Time().Unix()), m.Clock.Now().Unix())
+	return m.postAsReplica(ctx, id, usage.Report{Unix: since, Sender: usage.Sender{Outbox: rand.Uint64() | 1, Number: 1}}) == nil
 }
 
 func askEach[Answer any](ctx context.Context, m *Manager, nodes []peer.ID, call string, id app.ID) (answers []Answer, from []peer.ID) {

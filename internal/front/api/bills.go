@@ -113,11 +113,11 @@ func (a *API) accountUsage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	now := time.Now()
+	now := a.Stacks.Clock.Now()
 	bill := client.AccountUsage{Name: owner.ID.Name(), Total: usage.Book{}.Total(window, now), Apps: []client.BilledApp{}}
 	add := func(line client.BilledApp, book usage.Book) {
 		if line.Total = book.Total(window, now); r.FormValue("by") != "" {
-			line.Periods = book.Periods(window, step)
+			line.Periods = book.Periods(window, step, now)
 		}
 		if !line.Total.IsNothing() {
 			bill.Apps, bill.Total = append(bill.Apps, line), bill.Total.Plus(line.Total)

@@ -82,7 +82,7 @@ func (a *API) closeOwedBook(ctx context.Context, id app.ID, owed *stack.Usage) e
 }
 
 func (a *API) logUnbilled(id app.ID, book usage.Book, cause error) {
-	a.Logger.Error("an account lacks the usage of its destroyed app", "stack", id, "months", book.Periods(usage.Window{}, usage.Month), "error", cause)
+	a.Logger.Error("an account lacks the usage of its destroyed app", "stack", id, "months", book.Periods(usage.Window{}, usage.Month, a.Stacks.Clock.Now()), "error", cause)
 }
 
 // closeLostBook takes what any copy that is left has.

@@ -58,8 +58,9 @@ func (a *API) usage(w http.ResponseWriter, call stackCall) error {
 	if err == nil {
 		err = found.Level.Require(format.Seven, "counting usage")
 	}
+	now := a.Stacks.Clock.Now()
 	return Answer(w, client.Usage{
-		Name: call.id.Name(), Total: found.Book.Total(window, time.Now()), Periods: found.Book.Periods(window, step),
+		Name: call.id.Name(), Total: found.Book.Total(window, now), Periods: found.Book.Periods(window, step, now),
 		DiskBytes: found.DiskBytes, LastUsed: timeOfUse(found.Book.UsedUnix), Unconfirmed: found.Unconfirmed,
 	}, err)
 }

@@ -15,7 +15,7 @@ import (
 type Usage struct {
 	Name  string        `json:"name"`
 	Total usage.Figures `json:"total"`
-	// Periods add up to Total. Those in which nothing happened are left out.
+	// Periods add up to Total. Those with no use and no disk are left out.
 	Periods []usage.Figures `json:"periods"`
 	// DiskBytes is what its volumes hold now.
 	DiskBytes int64     `json:"disk_bytes"`

@@ -24,9 +24,9 @@ func (p *Proxy) serveSite(hold context.Context, x *exchange) (isSite bool, _ err
 	x.client.willAnswer(http.StatusOK, false)
 	x.closeIfBodyUnread()
 	x.tally.status = http.StatusOK
-	site.ServeHTTP(talliedWriter{x.w, &x.tally}, x.r)
 	if p.opts.CountSite != nil {
-		p.opts.CountSite(x.ask.ID, x.tally.amounts())
+		defer func() { p.opts.CountSite(x.ask.ID, x.tally.amounts()) }() // also if the response is broken off
 	}
+	site.ServeHTTP(talliedWriter{x.w, &x.tally}, x.r)
 	return true, nil
 }

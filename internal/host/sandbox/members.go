@@ -195,14 +195,21 @@ func (g *cgroup) usedCPU() (_ time.Duration, counted bool) {
 	if g == nil {
 		return 0, false
 	}
+	used, err := g.readCPU()
+	return used, err == nil
+}
+
+func (g *cgroup) readCPU() (time.Duration, error) {
 	file, format, unit := g.path("cpuacct", "cpuacct.usage"), "%d", time.Nanosecond
 	if g.tree.layout.unified {
 		file, format, unit = g.path("cpu", "cpu.stat"), "usage_usec %d", time.Microsecond
 	}
-	text, _ := os.ReadFile(file)
+	text, err := os.ReadFile(file)
 	var count int64
-	_, err := fmt.Sscanf(string(text), format, &count)
-	return time.Duration(count) * unit, err == nil
+	if err == nil {
+		_, err = fmt.Sscanf(string(text), format, &count)
+	}
+	return time.Duration(count) * unit, err
 }
 
 // HasThread reports whether the thread with that id, as the node sees it, is one of the cell's.

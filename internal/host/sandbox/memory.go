@@ -18,5 +18,6 @@ func (c *Cell) ResidentBytes() int64 {
 	if c.cgroup == nil {
 		return 0
 	}
-	return c.cgroup.sumOfMemory("rss", "anon", "shmem")
+	bytes, _ := c.cgroup.sumOfMemory("rss", "anon", "shmem")
+	return bytes
 }

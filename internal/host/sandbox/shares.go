@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"sync"
+	"time"
 )
 
 // shares holds the limits that a box's cells have together. The box's cgroup has the processors'
@@ -15,6 +16,9 @@ type shares struct {
 	lifts    int
 	isClosed bool
 	tenants  map[*Tenant]struct{}
+	// ran is how long the box had tenants until changedAt.
+	ran       time.Duration
+	changedAt time.Time
 }
 
 // LimitCPU bounds all of the box's cells together; zero means no limit. While
@@ -33,6 +37,8 @@ func (s *shares) LiftCPULimit() (restore func()) {
 func (s *shares) change(edit func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now()
+	s.ran, s.changedAt = s.ranUntil(now), now
 	edit()
 	if s.cgroup == nil || s.cgroup.tree.noCPU {
 		return nil

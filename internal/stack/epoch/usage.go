@@ -3,19 +3,38 @@ package epoch
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"tidewell/internal/stack/usage"
+	"tidewell/internal/wait"
 )
 
 // ErrNoRoomToReport puts a report off, since a write that fails would end the epoch of a stack that only reads.
 var ErrNoRoomToReport = errors.New("the disk is full")
 
+// A count that cannot be read, as for lack of descriptors, is waited for so long before it would be lost.
+const lastSamplePatience, lastSamplePause = 2 * time.Second, 20 * time.Millisecond
+
 // sample leaves an epoch in which nothing has run at zero. A look at the memory is the dearer half.
-func (e *Epoch) sample(withMemory bool) {
-	if instance := e.Running(); instance != nil {
-		if used, ok := instance.Usage(withMemory); ok {
-			e.Meter.Sample(used.Since, time.Now(), used.CPU, used.MemoryBytes)
+func (e *Epoch) sample(withMemory bool) (isWhole bool) {
+	instance := e.Running()
+	if instance == nil {
+		return true
+	}
+	used, ok := instance.Usage(withMemory)
+	if ok {
+		e.Meter.Take(usage.Sample{Ran: used.Ran, IsIdle: used.IsIdle, CPU: used.CPU, MemoryBytes: used.MemoryBytes})
+	}
+	return !ok || !used.Unread
+}
+
+// sampleLast is for a sample that no later one makes up for.
+func (e *Epoch) sampleLast(withMemory bool) {
+	for began := time.Now(); !e.sample(withMemory); {
+		if time.Since(began) > lastSamplePatience || !wait.For(e.ctx, lastSamplePause) {
+			slog.Warn("a stack's CPU or memory could not be read, and its usage lacks them", "stack", e.ID)
+			return
 		}
 	}
 }

@@ -73,15 +73,42 @@ func (b Book) Total(w Window, now time.Time) Figures {
 	return sum.figures(start, end)
 }
 
-// Periods divides Total into steps, or into longer ones where the book has no more. It leaves out those in which nothing happened.
-func (b Book) Periods(w Window, step Span) []Figures {
-	rows, _ := b.within(w)
+// Periods divides Total into steps, or into longer ones where the book has no more. It leaves out those with no use and no disk.
+func (b Book) Periods(w Window, step Span, now time.Time) []Figures {
+	rows, diskBytes := b.within(w)
 	for i := range rows {
 		rows[i].widen(step)
 	}
-	periods := []Figures{}
+	periods, end := []Figures{}, now
+	if !w.Until.IsZero() {
+		end = earlier(now, w.Until)
+	}
+	from, _ := step.around(w.Since)
 	for _, r := range joined(rows) {
-		periods = append(periods, r.figures(r.span.around(r.start())))
+		start, next := r.span.around(r.start())
+		periods = append(append(periods, idle(from, earlier(start, end), step, now, diskBytes)...), r.figures(start, next))
+		from, diskBytes = next, r.lastDiskBytes
+	}
+	return append(periods, idle(from, end, step, now, diskBytes)...)
+}
+
+// idle returns the periods between two times in which only disk was used. They are as long as the book's own of that age, up to a month.
+func idle(from, to time.Time, step Span, now time.Time, diskBytes int64) (periods []Figures) {
+	for diskBytes > 0 && from.Before(to) {
+		_, end := step.around(from)
+		for span := step + 1; span <= Month; span++ {
+			if start, longer := span.around(from); start.Equal(from) && !longer.After(to) && now.Sub(longer) >= foldAfter[span] {
+				end = longer
+			}
+		}
+		periods, from = append(periods, Figures{Start: from, End: end, PeakDiskBytes: diskBytes}), end
 	}
 	return periods
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }

@@ -53,7 +53,7 @@ func TestAnyWindowAgreesWithAPlainList(t *testing.T) {
 			require.Equal(t, between(total), total.Requests, "seed %d", seed)
 			require.False(t, total.Start.After(w.Since) || total.End.Before(w.Until))
 			var sum int64
-			for _, period := range book.Periods(w, Span(random.IntN(3))) {
+			for _, period := range book.Periods(w, Span(random.IntN(3)), now) {
 				sum += period.Requests
 			}
 			require.Equal(t, total.Requests, sum, "seed %d", seed)
@@ -72,7 +72,7 @@ func TestTheBookOfABusyAppStaysSmallAndKeepsLastMonthByTheDay(t *testing.T) {
 	assert.Less(t, largest, 9<<10)
 	t.Log(largest, "bytes")
 	january := Window{end.AddDate(0, -1, 0), end}
-	assert.Len(t, book.Periods(january, Day), 31)
+	assert.Len(t, book.Periods(january, Day, end), 31)
 	assert.EqualValues(t, 31*24*3600, book.Total(january, end).AwakeSeconds)
 }
 
@@ -94,9 +94,9 @@ func TestTheDiskOfASleepingAppCounts(t *testing.T) {
 
 func TestMemoryIsAddedUpOverTime(t *testing.T) {
 	var m Meter
-	m.Sample(newYear, newYear.Add(10*time.Second), time.Second, 100<<20)
-	m.Sample(newYear, newYear.Add(20*time.Second), time.Second, 300<<20)
-	m.Sample(newYear, newYear.Add(21*time.Second), 2*time.Second, 0)
+	m.Take(Sample{Ran: 10 * time.Second, CPU: time.Second, MemoryBytes: 100 << 20})
+	m.Take(Sample{Ran: 20 * time.Second, CPU: time.Second, MemoryBytes: 300 << 20})
+	m.Take(Sample{Ran: 21 * time.Second, CPU: 2 * time.Second})
 	report := m.Report(nil)
 	assert.Equal(t, Amounts{AwakeMillis: 21000, CPUMicros: 2e6, MemoryKiBSeconds: (1000 + 2000 + 300) << 10, Wakes: 1}, report.Amounts)
 	assert.EqualValues(t, 300<<20, report.PeakMemoryBytes)

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,11 +17,11 @@ type Meter struct {
 	counts   [measures]atomic.Int64
 	usedUnix atomic.Int64
 
-	mu          sync.Mutex
-	sampledAt   time.Time
-	memoryBytes int64 // then
-	kibSeconds  float64
-	peakBytes   int64
+	mu           sync.Mutex
+	ran, weighed time.Duration // as of the last sample, and of the last that kibSeconds has
+	memoryBytes  int64         // then
+	kibSeconds   float64
+	peakBytes    int64
 }
 
 // Add counts more of a measure that the proxy sees.
@@ -36,23 +37,34 @@ func (m *Meter) NoteUse(at time.Time) { m.usedUnix.Store(at.Unix()) }
 // UsedUnix returns that time, or zero.
 func (m *Meter) UsedUnix() int64 { return m.usedUnix.Load() }
 
-// Sample takes in what the stack's processes have used since they began. Memory is taken to have changed
-// evenly between two samples, and not before the first. A memoryBytes of zero repeats the last.
-func (m *Meter) Sample(began, now time.Time, cpu time.Duration, memoryBytes int64) {
+// Sample is what the stack's processes have used since they began.
+type Sample struct {
+	// Ran is how long any of them ran, and IsIdle that none does now.
+	Ran    time.Duration
+	IsIdle bool
+	// CPU and MemoryBytes are zero if they were not read.
+	CPU         time.Duration
+	MemoryBytes int64
+}
+
+// Take counts memory only while something ran. That is taken to have changed evenly between two readings, and not beyond them.
+func (m *Meter) Take(s Sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.sampledAt.IsZero() {
-		m.sampledAt, m.memoryBytes = began, memoryBytes
-	} else if now.Before(m.sampledAt) {
+	if s.Ran == 0 || s.Ran < m.ran {
 		return
-	} else if memoryBytes == 0 {
-		memoryBytes = m.memoryBytes
 	}
-	m.kibSeconds += float64(m.memoryBytes+memoryBytes) / 2 / 1024 * now.Sub(m.sampledAt).Seconds()
-	m.sampledAt, m.memoryBytes, m.peakBytes = now, memoryBytes, max(m.peakBytes, memoryBytes)
+	from, to := cmp.Or(m.memoryBytes, s.MemoryBytes), cmp.Or(s.MemoryBytes, m.memoryBytes)
+	if to != 0 || s.IsIdle {
+		m.kibSeconds += float64(from+to) / 2 / 1024 * (s.Ran - m.weighed).Seconds()
+		m.weighed = s.Ran
+	}
+	if m.ran, m.memoryBytes, m.peakBytes = s.Ran, to, max(m.peakBytes, to); s.IsIdle {
+		m.memoryBytes = 0
+	}
 	m.counts[Wakes].Store(1)
-	m.counts[AwakeMillis].Store(now.Sub(began).Milliseconds())
-	m.counts[CPUMicros].Store(cpu.Microseconds())
+	m.counts[AwakeMillis].Store(s.Ran.Milliseconds())
+	m.counts[CPUMicros].Store(max(s.CPU.Microseconds(), m.counts[CPUMicros].Load()))
 	m.counts[MemoryKiBSeconds].Store(int64(m.kibSeconds))
 }
 

@@ -40,7 +40,7 @@ type pending struct {
 	fresh    Amounts
 	usedUnix int64
 	retryGap time.Duration
-	sent     *Report // which may or may not have committed, and so is sent again as it is
+	sent     []Report // the first may or may not have committed, and so is sent again as it is
 }
 
 // NewOutbox returns one that works until ctx ends. Post returns nil once a report has committed, or never can.
@@ -52,13 +52,28 @@ func NewOutbox(ctx context.Context, c *clock.Clock, post func(context.Context, a
 func (o *Outbox) Add(id app.ID, more Amounts) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	p := o.pendingFor(id)
+	if p.fresh = p.fresh.Plus(more); more[Requests] > 0 {
+		p.usedUnix = time.Now().Unix()
+	}
+}
+
+// pendingFor needs mu.
+func (o *Outbox) pendingFor(id app.ID) *pending {
 	p := o.waiting[id]
 	if p == nil {
 		p = &pending{turn: make(chan struct{}, 1)}
 		p.timer, o.waiting[id] = time.AfterFunc(ReportGap, func() { o.settleWhenDue(id, p) }), p
 	}
-	if p.fresh = p.fresh.Plus(more); more[Requests] > 0 {
-		p.usedUnix = time.Now().Unix()
+	return p
+}
+
+// Hurry sends what waits for a stack now, unless that is failing. It does not wait.
+func (o *Outbox) Hurry(id app.ID) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p := o.waiting[id]; p != nil && p.retryGap == 0 {
+		p.timer.Reset(0)
 	}
 }
 
@@ -92,41 +107,46 @@ func (o *Outbox) Settle(ctx context.Context, id app.ID) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for {
-		report, isRepeat := o.next(p)
-		if report != nil {
-			if err := o.post(ctx, id, *report); err != nil {
+	for _, withFresh := range []bool{false, true} { // in this order, so that an outage piles up no reports
+		for _, report := range o.unsent(p, withFresh) {
+			if err := o.send(ctx, id, p, report); err != nil {
 				return err
 			}
 		}
-		if o.posted(id, p); !isRepeat {
-			return nil
-		}
 	}
-}
-
-func (o *Outbox) next(p *pending) (_ *Report, isRepeat bool) {
-	report := Dated(o.clock)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if isRepeat = p.sent != nil; !isRepeat && p.fresh != (Amounts{}) {
-		o.number++
-		report.Amounts, report.UsedUnix, report.Sender = p.fresh, min(p.usedUnix, report.Unix), Sender{o.id, o.number}
-		p.sent, p.fresh, p.usedUnix = &report, Amounts{}, 0
-	}
-	return p.sent, isRepeat
-}
-
-func (o *Outbox) posted(id app.ID, p *pending) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if p.sent, p.retryGap = nil, 0; p.fresh == (Amounts{}) && o.waiting[id] == p {
+	if p.retryGap = 0; p.fresh == (Amounts{}) && len(p.sent) == 0 && o.waiting[id] == p {
 		p.timer.Stop()
 		delete(o.waiting, id)
 	}
+	return nil
 }
 
-// SettleAll is for a node that stops. What fails is lost.
+// unsent returns the reports that the log may lack, and can first make one of the fresh counts.
+func (o *Outbox) unsent(p *pending, withFresh bool) []Report {
+	report := Dated(o.clock)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if withFresh && p.fresh != (Amounts{}) {
+		o.number++
+		report.Amounts, report.UsedUnix, report.Sender = p.fresh, min(p.usedUnix, report.Unix), Sender{o.id, o.number}
+		p.sent, p.fresh, p.usedUnix = append(p.sent, report), Amounts{}, 0
+	}
+	return slices.Clone(p.sent)
+}
+
+func (o *Outbox) send(ctx context.Context, id app.ID, p *pending, first Report) error {
+	if err := o.post(ctx, id, first); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p.sent = p.sent[1:]
+	return nil
+}
+
+// SettleAll is for a node that stops.
 func (o *Outbox) SettleAll(ctx context.Context) {
 	o.mu.Lock()
 	ids := slices.Collect(maps.Keys(o.waiting))

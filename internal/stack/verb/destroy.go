@@ -48,6 +48,9 @@ func Destroy(ctx context.Context, m *stack.Manager, id app.ID, heir Heir) error 
 	default:
 		return destroyUnsealed(ctx, m, id, before.Revision, heir, err)
 	}
+	if heir != nil { // a site has served until its seal
+		m.SettleUsage(ctx, id)
+	}
 	return deleteSealed(ctx, m, id, heir)
 }
 

@@ -44,7 +44,7 @@ func (v *usageVerb) Run(ctx context.Context, api *client.Client) error {
 		for _, period := range found.Periods {
 			rows = append(rows, exactFigures(found.Name, period))
 		}
-		if len(found.Periods) == 0 { // its disk still counts
+		if len(found.Periods) == 0 {
 			rows = append(rows, exactFigures(found.Name, found.Total))
 		}
 		return printCSV(rows...)
