@@ -38,6 +38,9 @@ func TestEveryMomentWithADiskHasOnePeriod(t *testing.T) {
 		require.Less(t, len(periods), 1500, "seed %d", seed)
 		for i, period := range periods {
 			require.True(t, i == 0 || period.Start.Equal(periods[i-1].End), "seed %d", seed)
+			if i == 0 { // it has only the rows that the window has
+				period.Start = since
+			}
 			require.Equal(t, book.Total(Window{period.Start, period.End}, now).PeakDiskBytes, period.PeakDiskBytes, "seed %d", seed)
 		}
 	}
