@@ -15,6 +15,16 @@ const (
 	Celery = "celery"
 )
 
+// LoadShedders time the event loop by the clock, so they take a sleep for an overload. They are listed with the Schedulers.
+const LoadShedders = "toobusy-js toobusy node-toobusy koa-toobusy overload-protection"
+
+func shedsLoad(library string) bool { return slices.Contains(strings.Fields(LoadShedders), library) }
+
+// Shedders returns those of the Schedulers that are LoadShedders.
+func (r Release) Shedders() []string {
+	return slices.DeleteFunc(slices.Clone(r.Schedulers), func(library string) bool { return !shedsLoad(library) })
+}
+
 // QueueOf returns the queue whose workers take a library's jobs.
 func QueueOf(library string) string {
 	if library == "django-rq" {
@@ -64,7 +74,11 @@ func (r Release) WhyAwake() string {
 	if !r.StaysAwake() {
 		return ""
 	}
-	return "it depends on " + strings.Join(r.UnreadSchedulers(), " and ") + ", whose work would not run in a sleep: " + SleepAnywayAdvice
+	timed := slices.DeleteFunc(r.UnreadSchedulers(), shedsLoad)
+	if len(timed) == 0 {
+		return "it depends on " + strings.Join(r.Shedders(), " and ") + ", which would take a sleep for an overload and refuse the first visitors: turn it off, and deploy with --sleep-anyway"
+	}
+	return "it depends on " + strings.Join(timed, " and ") + ", whose work would not run in a sleep: " + SleepAnywayAdvice
 }
 
 // RunsUnasked reports whether the app must boot again without waiting for a request.

@@ -23,6 +23,8 @@ type Release struct {
 	// BeganUnixMS is when the change that made it began, by the home's clock, and BeganFrom the version that was current then, if known.
 	BeganUnixMS int64 `cbor:"470,keyasint,omitempty" json:"-" level:"8,optional"`
 	BeganFrom   int   `cbor:"471,keyasint,omitempty" json:"-" level:"8,optional"`
+	// LacksFrontPage says that it gave 404 there when it was tried, so the next release may too.
+	LacksFrontPage bool `cbor:"472,keyasint,omitempty" json:"-" level:"8,optional"`
 	// Untried says that it was recorded without being run.
 	Untried bool `cbor:"110,keyasint,omitempty" json:"-" level:"5,optional"`
 
@@ -90,6 +92,14 @@ type Release struct {
 	Off          []Activity `cbor:"130,keyasint,omitempty" json:"off,omitempty" level:"5"`
 	OffWorkers   []Worker   `cbor:"131,keyasint,omitempty" json:"off_workers,omitempty" level:"5"`
 	OffSchedules []Schedule `cbor:"132,keyasint,omitempty" json:"off_schedules,omitempty" level:"5"`
+}
+
+// Variable returns the value that the app gets. An empty one in Env hides the image's.
+func (r Release) Variable(name string) string {
+	if value, isSet := r.Env[name]; isSet {
+		return value
+	}
+	return r.ImageEnv[name]
 }
 
 // PassesHealthCheck judges an app's answer to its health path. A redirect, a 404 or a demand

@@ -22,7 +22,7 @@ func (a *appPart) queuedWork(ctx context.Context, running map[app.Part]*process)
 	}
 	a.in.mu.Unlock()
 	web := running[app.Web]
-	takers := queues.Workers{Count: len(release.Workers), Since: since, Zone: cmp.Or(release.Env["TZ"], release.ImageEnv["TZ"]),
+	takers := queues.Workers{Count: len(release.Workers), Since: since, Zone: release.Variable("TZ"),
 		PortOwners: unknownOwners, Titles: func() []string { return nil }}
 	if web != nil {
 		takers.PortOwners, takers.Titles = web.cell.PortOwners, web.titles

@@ -63,13 +63,13 @@ func (h *Host) Build(ctx context.Context, spec BuildSpec) error {
 	defer egress.Serve(box.Exit, box.Resolver, outbound).Close()
 
 	limitBytes := cmp.Or(spec.Release.Limits.DiskBytes, app.DefaultDiskBytes)
-	ctx, stop := whileWithin(ctx, spec.Dir, limitBytes)
-	defer stop()
-	status, err := runOnFolder(ctx, box, h.opts.Programs.Command(spec.Release, spec.Argv), uid, spec.Dir, sandbox.AppDir, spec.Shown, spec.Output)
+	ctx, stop := whileDiskHasRoom(ctx, spec.Dir)
+	defer stop(nil)
+	status, err := runOnFolder(ctx, box, h.opts.Programs.Command(spec.Release, spec.Argv), uid, spec.Dir, sandbox.AppDir, spec.Shown, spec.Output, watchFolder(spec.Dir, limitBytes, stop))
 	if err == nil && status != 0 {
 		err = fmt.Errorf("%w with status %d", ErrBuildExited, status)
 	} else if err == nil {
-		err = checkFolder(spec.Dir, limitBytes)
+		err = checkFolder(spec.Dir, 0, limitBytes)
 	}
 	return err
 }

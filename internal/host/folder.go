@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell/internal/host/footprint"
+	"tidewell/internal/host/sandbox"
 	"tidewell/internal/store/statefile"
 	"tidewell/internal/wait"
 )
@@ -15,17 +18,26 @@ const (
 	lookAtDiskEvery = 50 * time.Millisecond
 )
 
-// whileWithin returns a context that ends once dir fails checkFolder, or too much of its disk has been
-// taken meanwhile. A build writes to the node's own disk, which has no quota to stop it.
-func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Context, func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
+// watchFolder ends a build once its folder fails checkFolder, with the files that it has deleted and still holds.
+func watchFolder(dir string, limitBytes int64, kill context.CancelCauseFunc) func(context.Context, *sandbox.Cell) {
+	return func(ctx context.Context, cell *sandbox.Cell) {
+		var disk unix.Stat_t
 		for wait.For(ctx, footprint.Every) {
-			if err := checkFolder(dir, limitBytes); err != nil {
-				cancel(fmt.Errorf("%w and was killed", err))
+			err := unix.Stat(dir, &disk)
+			if err == nil {
+				err = checkFolder(dir, cell.DeletedBytes(disk.Dev), limitBytes)
+			}
+			if err != nil {
+				kill(fmt.Errorf("%w and was killed", err))
 			}
 		}
-	}()
+	}
+}
+
+// whileDiskHasRoom returns a context that ends once too much of dir's disk has been taken.
+// A build writes to the node's own disk, which has no quota to stop it.
+func whileDiskHasRoom(ctx context.Context, dir string) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	for what, room := range map[string]func(string) (int64, error){"bytes": statefile.FreeBytes, "files": statefile.InodeRoom} {
 		before, _ := room(dir)
 		go func() {
@@ -36,13 +48,13 @@ func whileWithin(ctx context.Context, dir string, limitBytes int64) (context.Con
 			}
 		}()
 	}
-	return ctx, func() { cancel(nil) }
+	return ctx, cancel
 }
 
 // checkFolder fails for a build's folder that is too large or too deep.
-func checkFolder(dir string, limitBytes int64) error {
+func checkFolder(dir string, deletedBytes, limitBytes int64) error {
 	total, err := footprint.Of(dir)
-	if err == nil && total > limitBytes {
+	if err == nil && total > limitBytes-deletedBytes {
 		return fmt.Errorf("the build passed the app's disk limit of %d MiB", limitBytes>>20)
 	}
 	return err

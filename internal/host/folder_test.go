@@ -3,12 +3,13 @@ package host
 import (
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
 )
 
 func buildOn(t *testing.T, disk string) (build context.Context, dir string) {
@@ -16,8 +17,8 @@ func buildOn(t *testing.T, disk string) (build context.Context, dir string) {
 	dir = t.TempDir()
 	require.NoError(t, unix.Mount("", dir, "tmpfs", 0, disk))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	build, stop := whileWithin(t.Context(), dir, math.MaxInt64)
-	t.Cleanup(stop)
+	build, stop := whileDiskHasRoom(t.Context(), dir)
+	t.Cleanup(func() { stop(nil) })
 	return build, dir
 }
 
@@ -37,4 +38,22 @@ func TestABuildThatTakesMostOfADisksInodesIsEnded(t *testing.T) {
 	}
 	eventually(t, "the build is ended", func() bool { return build.Err() != nil })
 	require.ErrorContains(t, context.Cause(build), "the limit of its node's disk")
+}
+
+func TestABuildsHiddenBytesCountAgainstItsLimit(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, Options{})
+	const unnamed = `python3 -c 'import ctypes, os, time; fd = os.open(".", os.O_TMPFILE | os.O_RDWR); os.posix_fallocate(fd, 0, 32 << 20); %s; time.sleep(20)'`
+	for name, command := range map[string]string{
+		"open":   fmt.Sprintf(unnamed, "0"),
+		"mapped": fmt.Sprintf(unnamed, "ctypes.CDLL(None).mmap(None, 4096, 1, 1, fd, 0); os.close(fd)"),
+		"beyond": "touch a; fallocate --keep-size -l 32M a; sleep 20",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			release := app.Release{Limits: app.Limits{DiskBytes: 16 << 20}}
+			err := h.Build(t.Context(), BuildSpec{ID: app.NewID(name), Release: release, Dir: t.TempDir(), Argv: shell(command)})
+			require.ErrorContains(t, err, "passed the app's disk limit")
+		})
+	}
 }

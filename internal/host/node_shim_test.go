@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -58,4 +59,19 @@ func TestChildrenThatCannotLoadTheShimKeepTheirOwnVariables(t *testing.T) {
 	}; 0`)
 	eventually(t, "all end", func() bool { return s.eval(`shown.length`) == "3" })
 	require.Equal(t, "true", s.eval(`shown.every(Boolean)`))
+}
+
+func TestTheEventLoopsDelayDoesNotCountASleep(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`globalThis.delay = require("perf_hooks").monitorEventLoopDelay(); delay.enable(); 0`)
+	eventually(t, "it has a sample", func() bool { return s.eval(`delay.mean > 0`) == "true" })
+	s.eval(`delay.reset(); 0`)
+	eventually(t, "it has another", func() bool { return s.eval(`delay.mean > 0`) == "true" })
+	s.sleep()
+	time.Sleep(2 * time.Second) // the sleep under test
+	require.Equal(t, "true", s.eval(`[delay.mean, delay.max, delay.percentile(99)].every((ns) => ns > 0 && ns < 2e9)`))
+	eventually(t, "it measures again", func() bool { return s.eval(`delay.count > 0`) == "true" })
+	s.eval(`for (const until = Date.now() + 300; Date.now() < until; ); 0`)
+	eventually(t, "it shows a real delay", func() bool { return s.eval(`delay.max > 250e6`) == "true" })
 }

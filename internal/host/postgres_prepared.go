@@ -59,7 +59,7 @@ func (h *Host) prepare(ctx context.Context, dir string) error {
 	}
 	defer box.Close()
 	var output bytes.Buffer
-	status, err := runOnFolder(ctx, box, h.opts.Programs.PreparePostgres(), uid, dir, sandbox.DataDir, nil, &output)
+	status, err := runOnFolder(ctx, box, h.opts.Programs.PreparePostgres(), uid, dir, sandbox.DataDir, nil, &output, nil)
 	if err == nil && status != 0 {
 		err = fmt.Errorf("exit status %d: %s", status, output.Bytes())
 	}

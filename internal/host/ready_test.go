@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -81,6 +82,8 @@ func TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo(t *testing.T) {
 	}{
 		{"", "200", "400", false},
 		{"", "404", "503", false},
+		{"", "200", "404", false},
+		{"", "404", "404", true},
 		{"", "400", "400", true},
 		{"", "200", `503, {"Retry-After": 60}`, true},
 		{"/up", "200", "404", false},
@@ -101,5 +104,25 @@ func TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo(t *testing.T) {
 		if c.goesLive {
 			candidate.Abandon()
 		}
+	}
+}
+
+func TestAnAppThatIsKnownToLackAFrontPageBootsOnce(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	api := s.nextRelease("red")
+	api.Bundle, api.Web = "old", []string{"node", "-e", "http.createServer((q, r) => r.writeHead(404).end()).listen(process.env.PORT)"}
+	for _, isKnown := range []bool{false, true} {
+		s.spec.Release = api
+		s.spec.Release.LacksFrontPage = isKnown
+		s.restart()
+		next := api
+		next.Bundle, next.Version = "new", api.Version+1
+		var out bytes.Buffer
+		candidate, err := s.Replace(s.context(), next, s.spec.BundleDir, &out, nil)
+		require.NoError(t, err)
+		require.True(t, candidate.LacksFrontPage())
+		require.Equal(t, isKnown, !strings.Contains(out.String(), "Trying whether the current release"))
+		candidate.Abandon()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -92,7 +93,8 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 }
 
 // runOnFolder runs a command that may change one of the node's folders, which it sees at path. Shown is as in BuildSpec.
-func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid int, dir, path string, shown map[string]string, output io.Writer) (int, error) {
+// watch, unless nil, runs beside the command, and must return once its context has ended.
+func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid int, dir, path string, shown map[string]string, output io.Writer, watch func(context.Context, *sandbox.Cell)) (int, error) {
 	if err := box.Refresh(); err != nil {
 		return 0, err
 	}
@@ -112,6 +114,13 @@ func runOnFolder(ctx context.Context, box *sandbox.Box, s service.Service, uid i
 	cmd, err := command(cell, s, uid, nil)
 	if err != nil {
 		return 0, err
+	}
+	if watch != nil {
+		running, end := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer end()
+		watching.Go(func() { watch(running, cell) })
 	}
 	return runToEnd(ctx, cell, cmd, nil, output, output)
 }

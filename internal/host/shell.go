@@ -83,7 +83,7 @@ func (h *Host) passedOnBy(ctx context.Context, box *sandbox.Box, tenant sandbox.
 		return "", err
 	}
 	defer cell.Close()
-	env := map[string]string{dottedName: "1", plainName: "1", libraries: cmp.Or(release.Env[libraries], release.ImageEnv[libraries])}
+	env := map[string]string{dottedName: "1", plainName: "1", libraries: release.Variable(libraries)}
 	probe := h.opts.Programs.Command(app.Release{OwnRoot: true, Env: env}, []string{shell, "-c", printEnviron, shell})
 	cmd, err := command(cell, probe, tenant.UID, nil)
 	if err != nil {

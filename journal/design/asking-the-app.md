@@ -49,6 +49,6 @@ A `restart` of a version that fails its check as it runs is checked like any oth
 
 ## Which requests count as checks, and what bars a rollback
 
-Without a health path, a new release must answer `PROBE /tidewell-probe` or `GET /`, and one with new files fails if its front page breaks where the current release's works: it gives no answer, 400, 403, 500, or 503 without `Retry-After`. If the 403 is meant, name a new `--health-path`. Neither that rule nor a static maintenance page bars a rollback, and a new release takes such a page down unless it crashes.
+Without a health path, a new release must answer `PROBE /tidewell-probe` or `GET /`, and one with new files fails if its front page breaks where the current release's works: it gives no answer, 400, 403, 404, 500, or 503 without `Retry-After`. If the 403 or 404 is meant, name a new `--health-path`. Neither that rule nor a static maintenance page bars a rollback, and a new release takes such a page down unless it crashes.
 
 A request for the health path itself always reaches the app, and wakes it. It counts as a check too, unless it might be a visitor's: the path is `/`, it has a query, `Authorization`, `Cookie`, `Origin`, `Referer` or `Sec-Fetch-Dest`, or its `Accept` names `text/html` or rules out text.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell/internal/app"
 	"tidewell/internal/app/procfile"
 )
 
@@ -31,7 +32,7 @@ var ecosystems = []ecosystem{
 	{
 		manifests: []string{"package.json"}, parse: nodeDependencies, readQueues: "bullmq @nestjs/bullmq",
 		libraries: `node-cron cron croner node-schedule toad-scheduler bree @breejs/later @nestjs/schedule @fastify/schedule fastify-cron
-			agenda @hokify/agenda @pulsecron/pulse pg-boss graphile-worker sidequest bull @nestjs/bull bee-queue node-resque kue`,
+			agenda @hokify/agenda @pulsecron/pulse pg-boss graphile-worker sidequest bull @nestjs/bull bee-queue node-resque kue ` + app.LoadShedders,
 	},
 	{
 		manifests: []string{"requirements.txt", "requirements/base.txt", "requirements/common.txt", "requirements/prod*.txt", "pyproject.toml", "Pipfile"}, parse: pythonDependencies,

@@ -34,6 +34,7 @@ type State struct {
 	LastGoCollections   map[int]uint64 `cbor:"21,keyasint,omitempty"` // the caller's too: by pid, where Go has that time
 	Label               string         `cbor:"22,keyasint,omitempty"` // the caller's too: see capture.SaveOptions
 	TempAccessedNanos   map[int]int64  `cbor:"30,keyasint,omitempty"` // by entry, unless it is the time of modification
+	TempMounted         []tempEntry    `cbor:"31,keyasint,omitempty"` // folders that the sandbox makes, and whose modes and times are the program's
 
 	TempInodes       []uint64              `cbor:"50,keyasint,omitempty"` // by entry
 	LastInodes       map[string]uint64     `cbor:"51,keyasint,omitempty"` // by temporary folder: no other file may get a number up to this

@@ -97,13 +97,17 @@ func (c *capturer) saveTempFolder(dir *os.Root, folder string, mounted map[strin
 
 func (c *capturer) saveTempEntry(dir *os.Root, full string, info fs.FileInfo) (err error) {
 	st := info.Sys().(*syscall.Stat_t)
-	if int(st.Uid) != c.tree.UID || info.IsDir() && c.isMountedElsewhere(full, st.Dev) {
+	if int(st.Uid) != c.tree.UID {
 		return nil // the sandbox put it there, and will again
 	}
 	if unix.NsecToTimespec(st.Mtim.Nano()).Sec != st.Mtim.Sec || unix.NsecToTimespec(st.Atim.Nano()).Sec != st.Atim.Sec {
 		return unsupported("the times of %s, which are centuries away", full)
 	}
 	entry := tempEntry{Path: []byte(full), Mode: st.Mode, ModifiedNanos: info.ModTime().UnixNano()}
+	if info.IsDir() && c.isMountedElsewhere(full, st.Dev) {
+		c.state.TempMounted = append(c.state.TempMounted, entry)
+		return nil
+	}
 	id := fileID{st.Dev, st.Ino}
 	earlier, linked := c.tempPaths[id]
 	switch {
@@ -204,7 +208,7 @@ func (p *Plan) linkTemp(ofSockets bool) {
 // finishTemp adds times and modes, once the sockets are bound.
 func (p *Plan) finishTemp() {
 	p.linkTemp(true)
-	for i, e := range slices.Backward(p.state.Temp) {
+	for i, e := range slices.Backward(slices.Concat(p.state.Temp, p.state.TempMounted)) {
 		name, what := cString(e.Path), "restore "+string(e.Path)
 		times := [2]unix.Timespec{unix.NsecToTimespec(e.ModifiedNanos), unix.NsecToTimespec(e.ModifiedNanos)}
 		if accessed, differs := p.state.TempAccessedNanos[i]; differs {

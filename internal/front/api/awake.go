@@ -41,6 +41,8 @@ func explainAwake(planned, r app.Release, out io.Writer) {
 		fmt.Fprintf(out, "The work of %s does not run while the app sleeps. Once all its replicas are upgraded, `tidewell restart` has it run on time.\n", planned.Schedulers[0])
 	case r.StaysAwake():
 		fmt.Fprintf(out, "The app stays awake, since %s.\n", r.WhyAwake())
+	case r.SleepAnyway && len(r.Shedders()) > 0 && len(r.Shedders()) == len(r.Schedulers):
+		fmt.Fprintf(out, "Since sleep_anyway is on, %s refuses requests for some seconds after each wake, unless the app has it turned off.\n", strings.Join(r.Shedders(), " and "))
 	case r.SleepAnyway: // perhaps since an earlier deploy
 		fmt.Fprintf(out, "Since sleep_anyway is on, the timed work of %s is late or skipped while the app sleeps. It stays on until a deploy with --sleep-anyway=false.\n",
 			cmp.Or(strings.Join(r.UnreadSchedulers(), " and "), "any scheduler, or any worker whose queue the node cannot read,"))

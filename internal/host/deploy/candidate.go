@@ -24,6 +24,8 @@ type Candidate struct {
 	isFirst   bool    // no earlier version has jobs or files to lose
 	note      string  // why it has booted
 	decided   sync.Once
+
+	lacksFrontPage bool
 }
 
 func (d *Deployer) newCandidate(g *guest.Guest, release app.Release, bundleDir string, place Place) *Candidate {

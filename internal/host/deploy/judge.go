@@ -44,6 +44,7 @@ func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
 func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Writer) error {
 	healthPath := c.release.HealthPath
 	current, _ := c.stack.App.Current()
+	c.lacksFrontPage = c.release.LacksFrontPage && c.release.Bundle == current.Bundle
 	var status int
 	server.HTTPProbe = server.HTTPProbe.Noting(&status)
 	if err := c.start(ctx, server, out); err != nil {
@@ -63,6 +64,7 @@ func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Wr
 		return nil
 	}
 	grade, objection := c.grade(ctx, enough)
+	c.lacksFrontPage = grade == service.Lacks
 	if c.version.IsFenced() {
 		return ErrHasFiles
 	} else if objection == nil {
@@ -85,8 +87,8 @@ func (c *Candidate) tellOfBrokenPage(ctx context.Context, server Program, probed
 	if isBuilt := len(c.release.Path) > 0 || c.release.OwnRoot; out == nil || c.release.HealthPath != "" || !isBuilt && probed != http.StatusInternalServerError {
 		return nil
 	}
-	_, objection := c.grade(ctx, service.Serves)
-	if objection == nil {
+	grade, objection := c.grade(ctx, service.Lacks)
+	if c.lacksFrontPage = grade == service.Lacks; objection == nil {
 		return nil
 	} else if !wait.For(ctx, errorLogPatience) {
 		return context.Cause(ctx)
@@ -113,6 +115,8 @@ func (c *Candidate) enoughAfter(current app.Release, status int) service.Grade {
 		return service.TurnsAway
 	case wasLive && c.release.Bundle != current.Bundle:
 		return service.Forbids
+	case current.LacksFrontPage, afterSite, c.folders.AreOnTrial() && len(c.release.Migrate) > 0: // no trial of the current release would tell more
+		return service.Lacks
 	}
 	return service.Serves
 }
@@ -143,3 +147,6 @@ func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, serve
 	}
 	return grade, nil
 }
+
+// LacksFrontPage is for the field of that name in its release.
+func (c *Candidate) LacksFrontPage() bool { return c.lacksFrontPage }

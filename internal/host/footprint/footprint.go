@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/store/confined"
@@ -32,7 +33,8 @@ func Of(dir string) (total int64, _ error) {
 		}
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
-				total += min(max(info.Size(), entryBytes), math.MaxInt64-total)
+				reserved := info.Sys().(*syscall.Stat_t).Blocks * 512 // which may lie past its end
+				total += min(max(info.Size(), reserved, entryBytes), math.MaxInt64-total)
 			}
 		}
 		return nil

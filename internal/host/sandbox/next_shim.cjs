@@ -8,7 +8,7 @@ function keepNextPages() {
     try {
       fs.accessSync(name, fs.constants.W_OK);
       return true;
-    } catch {
+    } catch (_) {
       return false;
     }
   };

@@ -143,12 +143,15 @@ func runtimesIn(opt string, binDirs ...string) (dirs, links []string, _ error) {
 	return dirs, links, nil
 }
 
-// linksOn returns the target of each link that Linux follows on the way to the absolute paths.
+// linksOn returns the target of each link that Linux follows on the way to the absolute paths, and "" for each folder that a target enters only to leave it.
 func linksOn(paths []string) map[string]string {
 	targets := map[string]string{}
 	for _, path := range paths {
 		at, ahead := "/", strings.Split(path, "/")
 		for hops := 0; len(ahead) > 0 && hops < maxLinkHops; {
+			if ahead[0] == ".." && at != "/" && !slices.ContainsFunc(slices.Collect(maps.Keys(targets)), func(link string) bool { return within(link, at) }) {
+				targets[at] = ""
+			}
 			at, ahead = filepath.Join(at, ahead[0]), ahead[1:]
 			target, err := os.Readlink(at)
 			if err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/host/sandbox/sandboxtest"
-	"tidewell/internal/known"
 )
 
 func TestWhatIsSharedAndAwayAtAWakeShowsWhenItIsBack(t *testing.T) {
@@ -74,5 +73,6 @@ func TestASharedLinkMayLeadThroughAnotherFolder(t *testing.T) {
 	box, cell := appCell(t, "/srv/current")
 	read := readerIn(t, box, cell)
 	require.Equal(t, "found", read("/srv/v1/a"))
-	known.Bug(t, "shared-link-with-dots", func(t known.T) { require.Equal(t, "found", read("/srv/current/a")) })
+	require.Equal(t, "found", read("/srv/current/a"))
+	require.NotEqual(t, "found", read("/srv/bin/tool"))
 }

@@ -165,8 +165,7 @@ func (r *root) showShared(shared, hidden []string, links map[string]string) {
 		}
 	}
 	for link, target := range repeated(links, shown) {
-		r.mkdir(filepath.Dir(link))
-		r.symlink(target, link)
+		r.repeat(link, target)
 	}
 	for _, dir := range hidden {
 		if within(dir, shown...) && r.exists(dir) {
@@ -185,10 +184,19 @@ func (r *root) showLinks(links map[string]string, taken []string) {
 	}
 	for link, target := range links {
 		if !within(link, taken...) && !r.exists(link) {
-			r.mkdir(filepath.Dir(link))
-			r.symlink(target, link)
+			r.repeat(link, target)
 		}
 	}
+}
+
+// repeat makes an entry of linksOn.
+func (r *root) repeat(link, target string) {
+	if target == "" {
+		r.mkdir(link)
+		return
+	}
+	r.mkdir(filepath.Dir(link))
+	r.symlink(target, link)
 }
 
 func (r *root) share(dir string) {

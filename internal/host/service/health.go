@@ -63,6 +63,8 @@ const (
 	Crashes Grade = iota
 	TurnsAway
 	Forbids
+	// Lacks is a 404 for the front page, as from an API, or from an app that has lost its routes.
+	Lacks
 	Serves
 )
 
@@ -74,7 +76,7 @@ func GradeProbe(host, healthPath string, least Grade, given *Grade) HTTPProbe {
 	})
 }
 
-// grade takes a demand to log in, a maintenance page with Retry-After and the lack of a front page as meant.
+// grade takes a demand to log in and a maintenance page with Retry-After as meant.
 func grade(r *http.Response, isHealthPath bool) Grade {
 	switch status := r.StatusCode; {
 	case !isTheApps(r), status == http.StatusInternalServerError:
@@ -86,6 +88,8 @@ func grade(r *http.Response, isHealthPath bool) Grade {
 	case status == http.StatusBadRequest, status > http.StatusBadRequest && isHealthPath,
 		status == http.StatusServiceUnavailable && r.Header.Get("Retry-After") == "":
 		return TurnsAway
+	case status == http.StatusNotFound:
+		return Lacks
 	}
 	return Serves
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/known"
 )
 
 func TestHealthPathIsSentAsItIs(t *testing.T) {
@@ -63,7 +62,7 @@ func TestAReleaseCannotHaveItsStacksPorts(t *testing.T) {
 
 func TestAReleaseThatHasLostItsRoutesDoesWorseThanOneThatServes(t *testing.T) {
 	given := grade(&http.Response{StatusCode: http.StatusNotFound}, false)
-	known.Bug(t, "release-of-404s-goes-live", func(t known.T) { require.Less(t, given, Serves) })
+	require.Less(t, given, Serves)
 }
 
 func TestAReleaseThatForbidsDoesWorseThanOneThatServes(t *testing.T) {

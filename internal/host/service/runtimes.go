@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"maps"
 	"regexp"
 	"slices"
@@ -37,7 +36,7 @@ func takesNodeShim(ownOptions string, argv []string) bool {
 // withRuntimeOptions adds to the user's own options those with which a runtime does not mind a sleep.
 // Workers inherit the server's, so one that needs others gets a command that sets them.
 func withRuntimeOptions(release app.Release) app.Release {
-	own := func(name string) string { return cmp.Or(release.Env[name], release.ImageEnv[name]) }
+	own := release.Variable
 	options := map[string]string{
 		"RUBYOPT":           "-r" + sandbox.RubyShim,
 		"NODE_OPTIONS":      requireNodeShim,
@@ -75,7 +74,7 @@ func withRuntimeOptions(release app.Release) app.Release {
 
 // WithNodeShim lets a command reach the database as its server does.
 func WithNodeShim(release app.Release, argv []string) app.Release {
-	if own := cmp.Or(release.Env["NODE_OPTIONS"], release.ImageEnv["NODE_OPTIONS"]); takesNodeShim(own, argv) {
+	if own := release.Variable("NODE_OPTIONS"); takesNodeShim(own, argv) {
 		env := map[string]string{}
 		maps.Copy(env, release.Env)
 		env["NODE_OPTIONS"] = strings.TrimSpace(own + " " + requireNodeShim)

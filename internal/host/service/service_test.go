@@ -109,3 +109,9 @@ func TestOnlyItsOwnPermissionFlagTakesNodesShimFromACommand(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyVariableClearsTheImagesOptions(t *testing.T) {
+	release := app.Release{Env: map[string]string{"NODE_OPTIONS": ""}, ImageEnv: map[string]string{"NODE_OPTIONS": "--images"}}
+	require.Equal(t, requireNodeShim, withRuntimeOptions(release).Env["NODE_OPTIONS"])
+	require.Equal(t, requireNodeShim, WithNodeShim(release, nil).Env["NODE_OPTIONS"])
+}

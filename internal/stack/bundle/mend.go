@@ -65,6 +65,7 @@ func (s *Store) Mend(ctx context.Context, digest string, from []peer.ID, maxAge 
 		defer s.lockFiles(digest)()
 		files, err := s.mendFiles(ctx, digest, dir, loans)
 		if s.noteDamage(digest, files); err == nil {
+			s.healPool(ctx, dir, files)
 			files, err = s.mendMasks(dir, files, loans.times)
 		}
 		if err == nil {

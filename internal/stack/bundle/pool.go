@@ -166,24 +166,69 @@ func (s *Store) poolFiles(ctx context.Context, digest, dir string, loans loans) 
 	return len(folders) > 0, cmp.Or(failure, err)
 }
 
-// poolFile gives a file up for the pool's equal, or else makes it the pool's. So an entry that is damaged, or has all the links that it can have, is replaced.
+// poolFile gives a file up for the pool's equal, or else makes it the pool's. So an entry that cannot be healed, or has all the links that it can have, is replaced.
 func (s *Store) poolFile(ctx context.Context, name, spare string) error {
-	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	entry, err := s.entryFor(ctx, name)
 	if err != nil {
 		return err
+	} else if isSame, err := replaceByEqual(name, entry, spare); isSame || err != nil {
+		return err
+	}
+	heal(entry, name)
+	if isSame, err := replaceByEqual(name, entry, spare); isSame || err != nil {
+		return err
+	}
+	return cmp.Or(os.MkdirAll(filepath.Dir(entry), 0o700), os.Chtimes(name, pooledTime, pooledTime), linkOver(name, entry, spare))
+}
+
+// entryFor returns the path that the pool has for a file's content.
+func (s *Store) entryFor(ctx context.Context, name string) (string, error) {
+	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return "", err
 	}
 	defer file.Close()
 	sum, err := s.digestOf(ctx, file)
 	info, statErr := file.Stat()
 	if err := cmp.Or(err, statErr); err != nil {
-		return err
+		return "", err
 	}
 	key := hex.EncodeToString(sum)
-	entry := filepath.Join(s.pool, key[:2], fmt.Sprintf("%s-%o", key[2:], info.Mode().Perm()))
-	if isSame, err := replaceByEqual(name, entry, spare); isSame || err != nil {
-		return err
+	return filepath.Join(s.pool, key[:2], fmt.Sprintf("%s-%o", key[2:], info.Mode().Perm())), nil
+}
+
+// heal writes the content that an entry is named for over its damage, so that every app which shares it reads right at once.
+// If that fails, as for a program that runs, each bundle gets a file of its own at its next check.
+func heal(entry, sound string) {
+	source, err := os.Open(sound)
+	if err != nil {
+		return
 	}
-	return cmp.Or(os.MkdirAll(filepath.Dir(entry), 0o700), os.Chtimes(name, pooledTime, pooledTime), linkOver(name, entry, spare))
+	defer source.Close()
+	if _, err := os.Lstat(entry); err != nil || hasContent(source, entry) {
+		return
+	}
+	target, err := os.OpenFile(entry, os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	defer target.Close()
+	if size, err := io.Copy(target, io.NewSectionReader(source, 0, MaxUnpackedBytes)); err == nil {
+		_ = errors.Join(target.Truncate(size), target.Sync())
+	}
+	_ = os.Chtimes(entry, pooledTime, pooledTime)
+}
+
+// healPool is for files of a bundle that have just been mended.
+func (s *Store) healPool(ctx context.Context, dir string, mended []string) {
+	for _, name := range mended {
+		file := filepath.Join(dir, name)
+		if info, err := os.Lstat(file); err != nil || !info.Mode().IsRegular() || !isOfPackage(name) {
+			continue
+		} else if entry, err := s.entryFor(ctx, file); err == nil {
+			heal(entry, file)
+		}
+	}
 }
 
 // replaceByEqual makes name a link to other if the two are equal, and reports whether they are one file now.

@@ -142,6 +142,10 @@ func TestDamageInThePoolIsMendedInEveryAppAndReachesNoNewOne(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 	}
+	entries, _ := filepath.Glob(filepath.Join(dirOf(store, apps[0]), "../../../pool/*/*"))
+	for _, entry := range entries { // so that none is healed in place
+		require.NoError(t, os.Remove(entry))
+	}
 	fresh := pooled(t, store, "", appNamed("three"), 1e9)
 	requireSound(t, store, fresh, appNamed(""), 1e9)
 
@@ -156,6 +160,22 @@ func TestDamageInThePoolIsMendedInEveryAppAndReachesNoNewOne(t *testing.T) {
 	}
 	require.NoError(t, store.Collect(ledger.Needs{Releases: []app.Release{{Bundle: apps[0]}, {Bundle: apps[1]}, {Bundle: fresh}}}, 0))
 	require.Less(t, bytesBeside(t, dirOf(store, fresh)), int64(2*len(unpackable)+200<<10))
+}
+
+func TestDamageInThePoolEndsForAllAppsOnceItIsFound(t *testing.T) {
+	t.Parallel()
+	store := open(t, nil)
+	one, two := pooled(t, store, "", appNamed("one"), 1e9), pooled(t, store, "", appNamed("two"), 1e9)
+	for name, find := range map[string]func(){
+		"by a check":  func() { _, _ = store.Mend(t.Context(), one, nil, 0) },
+		"by a deploy": func() { pooled(t, store, "", appNamed("three"), 1e9) },
+	} {
+		require.NoError(t, store.Pool(t.Context(), one))
+		require.NoError(t, os.WriteFile(filepath.Join(dirOf(store, two), small), []byte("damaged, and longer"), 0o644))
+		find()
+		require.Equal(t, "small", contents(t, dirOf(store, two))[small], name)
+		requireSound(t, store, two, appNamed(""), 1e9)
+	}
 }
 
 func TestAnUploadIsNeverPooled(t *testing.T) {

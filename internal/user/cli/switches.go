@@ -21,10 +21,25 @@ var developmentSwitches = []struct {
 	{regexp.MustCompile(`^PYTHONDEVMODE$`), truth, ""},
 }
 
-// debugFlag matches the switches that each app reads in its own way. To one any text is true, and to another all but "False".
-var debugFlag = regexp.MustCompile(`^((APP|DJANGO|SANIC|FASTAPI)_)?DEBUG$`)
+// debugFlag and modeName match the switches that each app reads in its own way. To one any text is true, and to another all but "False".
+var (
+	debugFlag = regexp.MustCompile(`(^|_)(DEBUG|DEBUGGING|DEV|DEVMODE|DEVELOPMENT)(_|$)`)
+	modeName  = regexp.MustCompile(`(^|_)(ENV|ENVIRONMENT|MODE|STAGE|PROFILE|PROFILES_ACTIVE)$`)
+	debugMode = regexp.MustCompile(`(?i)^(dev|develop|development|debug)$`)
+)
 
-var truth = regexp.MustCompile(`(?i)^(1|t|true|y|yes|on)$`)
+// truth also matches what a shell would have expanded, which as text is not false.
+var truth = regexp.MustCompile(`(?i)^(1|t|true|y|yes|on|\$\{.*\})$`)
+
+// isOwnSwitchOn is false for a switch that turnOffDevelopment knows.
+func isOwnSwitchOn(name, value string) bool {
+	for _, s := range developmentSwitches {
+		if s.name.MatchString(name) {
+			return false
+		}
+	}
+	return debugFlag.MatchString(name) && truth.MatchString(value) || modeName.MatchString(name) && debugMode.MatchString(value)
+}
 
 var development = regexp.MustCompile(`(?i)^(|dev|develop|development|local|debug|test|testing)$`)
 
@@ -57,7 +72,7 @@ func turnOffDevelopment(dotenv, onPurpose map[string]string, file string) (off m
 // takeDebugFlags takes those that are on out of dotenv, and returns the ones that the owner has given no value.
 func takeDebugFlags(dotenv, onPurpose map[string]string) (undecided []string) {
 	for _, name := range slices.Sorted(maps.Keys(dotenv)) {
-		if !debugFlag.MatchString(name) || !truth.MatchString(dotenv[name]) {
+		if !isOwnSwitchOn(name, dotenv[name]) {
 			continue
 		}
 		if _, isMeant := onPurpose[name]; !isMeant {
@@ -72,9 +87,9 @@ func takeDebugFlags(dotenv, onPurpose map[string]string) (undecided []string) {
 func checkDebugFlags(undecided []string, current app.Release) error {
 	for _, name := range undecided {
 		value, isSet := current.Env[name]
-		if fromFile, isKnown := current.EnvFromFile[name]; !isSet || truth.MatchString(value) && (fromFile || !isKnown) {
+		if fromFile, isKnown := current.EnvFromFile[name]; !isSet || isOwnSwitchOn(name, value) && (fromFile || !isKnown) {
 			return fmt.Errorf("the file of variables turns %s on, which can show visitors the app's secrets, and apps differ in what turns it off: "+
-				"give this one's value once, as in -e %[1]s=False, -e %[1]s=0 or -e %[1]s=", name)
+				"give this one's value once, as in -e %[1]s=False, -e %[1]s=0, -e %[1]s=production or -e %[1]s=", name)
 		}
 	}
 	return nil

@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestAnAppsOwnDebugSwitchNeedsItsOwnersWord(t *testing.T) {
+	dotenv := map[string]string{
+		"SHOP_DEBUG": "true", "DEV_MODE": "1", "DEBUG_TOOLBAR": "${DEBUG:-1}", "ASPNETCORE_ENVIRONMENT": "Development",
+		"DEBUG_PORT": "9229", "DEVICE": "1", "STRIPE_MODE": "live", "NODE_ENV": "development",
+	}
+	undecided := takeDebugFlags(dotenv, nil)
+	require.Equal(t, []string{"ASPNETCORE_ENVIRONMENT", "DEBUG_TOOLBAR", "DEV_MODE", "SHOP_DEBUG"}, undecided)
+	require.Len(t, dotenv, 4)
+	current := app.Release{Env: map[string]string{"ASPNETCORE_ENVIRONMENT": "Development"}, EnvFromFile: map[string]bool{"ASPNETCORE_ENVIRONMENT": true}}
+	require.Error(t, checkDebugFlags(undecided[:1], current))
+	current.EnvFromFile["ASPNETCORE_ENVIRONMENT"] = false
+	require.NoError(t, checkDebugFlags(undecided[:1], current))
+}
