@@ -2,6 +2,7 @@ package app
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -63,6 +64,9 @@ func (s Suspension) With(order Suspension, inForce bool) Suspension {
 	}
 	return s &^ order
 }
+
+// ErrSuspended means that an app may not run.
+var ErrSuspended = errors.New("the app is suspended, and only the operator can resume it")
 
 // Standing is a stack's suspension, with the number of the last order of its account that it has followed.
 type Standing struct {

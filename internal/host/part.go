@@ -58,7 +58,10 @@ func (p *part) ensure(ctx context.Context) (*process, error) {
 			return nil, err
 		}
 		if p.isAtRest() {
-			if err := p.backOff.err(time.Now()); err != nil {
+			if p.name == app.Web && in.spec.IsSuspended != nil && in.spec.IsSuspended() {
+				in.mu.Unlock()
+				return nil, app.ErrSuspended
+			} else if err := p.backOff.err(time.Now()); err != nil {
 				in.mu.Unlock()
 				return nil, err
 			}

@@ -82,6 +82,8 @@ type Spec struct {
 	CloseIdle func()
 	// Gate must return nil before outbound bytes leave the stack.
 	Gate func(context.Context) error
+	// IsSuspended reports whether the app may not start, though its servers may. It may be nil.
+	IsSuspended func() bool
 	// Renewing reports whether Save is to stop the running parts cleanly, not to capture them. It may be nil.
 	Renewing func() bool
 	// Spares reports whether such a Save is to capture the part all the same. It may be nil.

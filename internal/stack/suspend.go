@@ -2,14 +2,13 @@ package stack
 
 import (
 	"context"
-	"errors"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/ledger"
 )
 
-// ErrSuspended means that no part of the stack may start.
-var ErrSuspended = errors.New("the app is suspended, and only the operator can resume it")
+// ErrSuspended means that the stack may not be woken.
+var ErrSuspended = app.ErrSuspended
 
 // ToSuspend is the purpose of a visit that calls SetSuspension.
 const ToSuspend Purpose = "suspension"

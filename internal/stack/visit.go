@@ -106,6 +106,23 @@ func (v Visit) InstanceOn(ctx context.Context, release app.Release) (Instance, e
 	if v.State().Suspended != 0 {
 		return nil, ErrSuspended
 	}
+	return v.instanceOn(ctx, release)
+}
+
+// LeaveImages wakes the parts that sleep, so that the next sleep can stop them. Of a suspended stack it wakes only the servers.
+func (v Visit) LeaveImages(ctx context.Context) error {
+	current, ok := v.State().Release()
+	if !ok {
+		return ErrNoRelease
+	}
+	instance, err := v.instanceOn(ctx, current)
+	if err != nil {
+		return err
+	}
+	return LeaveImages(ctx, instance, app.Parts)
+}
+
+func (v Visit) instanceOn(ctx context.Context, release app.Release) (Instance, error) {
 	instance, err := v.user.InstanceFor(ctx, release, false)
 	if v.user.ctx.Err() != nil { // afterwards, since the dismissal may have found no instance to keep guests out of
 		return nil, Unavailable(context.Cause(v.user.ctx))

@@ -9,7 +9,7 @@ Only the choices were built, so the other ways have no measurements.
 | Question | Choice | The other way |
 |---|---|---|
 | Where it stands | In the stack's log. A wake gains one comparison, and a replica that has missed the record loses its claim, as after any other | In the directory, requests go by hints that may be old. In a release, a rollback or a rewind undoes it |
-| What it refuses | Asks that would wake a part, and the start of any instance | Refusing claims, as a destroy does, was the first plan. But a move, a drain, the thinning of history and the resume itself all claim |
+| What it refuses | Asks that would wake a part, and the start of any instance but [for a reboot](../bugs/fixed/reboot-empties-suspended-cache.md) | Refusing claims, as a destroy does, was the first plan. But a move, a drain, the thinning of history and the resume itself all claim |
 | A replica that has missed the resume | Refuses only once a second one agrees on the revision, as for a health check | Confirming would load the log of a suspended app for each visitor |
 | An account | A flag in its entry, which bars tokens and new apps, and then a bit in each app | A wake that read the account would need the directory's quorum |
 | Two orders at once | Each app's home reads the account's flag itself, one call at a time | Passing the value along lets the slower order win in some apps |
@@ -22,5 +22,5 @@ A first version looked for the suspension wherever an instance starts. A wake do
 
 **The checker** has a load for this and for [owners](accounts.md), `--also accounts`, with the planted faults `owner` and `suspension`. It caught both. Under kills, partitions and pauses, two runs had 197 reaches and 162 visits, and none was wrong. It has no `recover`, which `test/ops` covers.
 
-**What remains.** A customer's destroy or fork that is under way as the record commits still ends. `recover` from a copy that lacks the record ends the suspension, like any other of the last writes.
+**What remains.** A customer's fork that is under way as the record commits still ends. `recover` from a copy that lacks the record ends the suspension, like any other of the last writes.
 An app without history gets no point for it, so its own suspension reaches the archive only with its next writes.

@@ -1,7 +1,9 @@
 package ops
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +42,34 @@ func TestAnIdleSleepOnAPreparedNodeKeepsBothImagesAndKeys(t *testing.T) {
 	harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "98.1.0\n"})
 	c.Restart(n)
 	visitAndIdle(counters{1, 3, 3})
+}
+
+func TestAPreparedRebootKeepsASuspendedAppsKeysAndDoesNotRunIt(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{nil, {"--stop"}} {
+		t.Run(fmt.Sprint(flags), func(t *testing.T) {
+			t.Parallel()
+			c := startUpdatableWith(t, harness.Options{Nodes: 1})
+			n := c.Nodes[0]
+			c.Deploy("hello", harness.Folder(t, map[string]string{"Procfile": "web: exec node server.js", "server.js": `
+				const note = () => require("fs").appendFileSync("/data/ran", Date.now() + "\n");
+				setInterval(note, 1);
+				process.on("SIGTERM", () => { note(); process.exit(); });
+				require("net").connect(new URL(process.env.REDIS_URL).port, "127.0.0.1").on("error", () => {});
+				require("http").createServer((_, r) => r.end()).listen(process.env.PORT);`}))
+			c.Tidewell("redis", "hello", "set", "cart", "full")
+			c.Tidewell("suspend", "hello")
+			suspended := time.Now()
+			c.Tidewell(append([]string{"prepare-reboot", n.Name}, flags...)...)
+			require.Empty(t, harness.Processes(c.Status("hello").ID))
+			harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "98.1.0\n"})
+			c.Restart(n)
+			requireSuspended(t, c, "hello")
+			resumed := time.Now()
+			c.Tidewell("resume", "hello")
+			require.Equal(t, "full", c.Tidewell("redis", "hello", "get", "cart"))
+			between := fmt.Sprintf("$1 > %d && $1 < %d", suspended.UnixMilli(), resumed.UnixMilli())
+			require.Empty(t, c.Tidewell("run", "hello", "awk", between, "/data/ran"))
+		})
+	}
 }

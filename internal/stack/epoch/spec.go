@@ -30,6 +30,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
 		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post,
 		DurableCache: e.Before.DurableCache, HasCacheVolume: e.hasCacheVolume, RecordCache: e.recordCache,
+		IsSuspended:    e.isSuspended,
 		MayRunOnOldest: e.mayRunOnOldest, RecordStart: e.recordStart,
 		Gate: func(ctx context.Context) error {
 			e.calledOut.Store(true)
@@ -63,6 +64,13 @@ func (e *Epoch) mayRunOnOldest() bool {
 		return e.tenure.Level() < format.Five
 	}
 	return e.Before.Level < format.Five
+}
+
+func (e *Epoch) isSuspended() bool {
+	if wait.Closed(e.claimed) && e.claimErr == nil {
+		return e.State().Suspended != 0
+	}
+	return e.Before.Suspended != 0
 }
 
 // AwaitClaim returns nil once the epoch has begun, unless it is over.

@@ -64,7 +64,7 @@ type State struct {
 	// Domains are host names that the directory gives to no other stack while they are here. Some of the stack's may be missing.
 	Domains []string `cbor:"60,keyasint,omitempty" level:"5"`
 
-	// Suspended, unless zero, lets no part start. The stack can still be claimed, to move or to be resumed.
+	// Suspended, unless zero, lets the app not start. The stack can still be claimed, to move or to be resumed.
 	Suspended app.Suspension `cbor:"240,keyasint,omitempty" level:"7"`
 	// AccountOrder is the number of the account's last order to suspend or resume that the stack has followed.
 	AccountOrder int64 `cbor:"241,keyasint,omitempty" level:"7"`
