@@ -27,10 +27,13 @@ func (r *registry) Expect(ctx context.Context, id group.ID, members group.Member
 	return r.directory.Expect(ctx, id, members, fresh)
 }
 
-func (r *registry) Since(ctx context.Context, id group.ID, index uint64) ([]peer.ID, error) {
+func (r *registry) Since(ctx context.Context, id group.ID, index uint64) (later, joining []peer.ID, _ error) {
 	if err := wait.On(ctx, r.ready); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	listed, err := r.directory.Locate(ctx, id)
-	return listed.Since(index), err
+	if listed.Index > index {
+		later = listed.Voters
+	}
+	return later, listed.Joining, err
 }

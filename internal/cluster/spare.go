@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
@@ -42,14 +41,8 @@ func (c *Cluster) canSpare(ctx context.Context, id group.ID, leaving []peer.ID) 
 	if err != nil {
 		return err
 	}
-	voters := len(members.Voters)
-	staying := slices.DeleteFunc(slices.Clone(members.Voters), func(node peer.ID) bool { return slices.Contains(leaving, node) })
-	if down := slices.IndexFunc(members.Voters, func(node peer.ID) bool { return !c.isUp(node) }); down >= 0 {
-		return &group.Unfit{Node: members.Voters[down], Why: "is down"}
-	} else if voters < placement.Copies {
-		return fmt.Errorf("only %d of its replicas vote", voters)
-	} else if 2*len(staying) <= voters {
-		return fmt.Errorf("%d of its %d replicas would be away at once", voters-len(staying), voters)
+	if err := c.Seats.CanSpare(members, leaving); err != nil {
+		return err
 	}
 	return c.Groups.CheckVoters(ctx, id)
 }

@@ -38,7 +38,7 @@ type Config struct {
 
 	Remove             []string      `placeholder:"ID" help:"Give these nodes up for good, as tidewell remove does. For a node that cannot start because its neighbours are lost."`
 	RepairAfter        time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced. A wide outage is waited out for a day."`
-	DemoteAfter        time.Duration `default:"5m" help:"How long a node may be down before it loses its votes, where it is not replaced yet. The other two replicas can then reboot without it."`
+	DemoteAfter        time.Duration `default:"5m" help:"How long a node may be down before it loses its votes. The other two replicas can then reboot without it."`
 	RenewWithin        time.Duration `default:"24h" help:"How soon after a package update apps and sleeping stacks run the new files. 0 leaves all on the old ones."`
 	RenewServersWithin time.Duration `default:"720h" help:"The same for the PostgreSQL and Redis of a stack that never sleeps, whose requests then wait for their boot."`
 	BootRest           time.Duration `default:"1m" env:"TIDEWELL_BOOT_REST" help:"How long a stack runs after a boot without a visitor, so that its runtime's chores do not fall into its next wake."`

@@ -1,6 +1,6 @@
 # A reboot beside a dead node heals by itself
 
-Topic: Data and ownership. A voter that is down becomes a learner when another stops in good order, or after five minutes if it is not replaced. Deposits of marks lost writes, and were removed.
+Topic: Data and ownership. A voter that is down becomes a learner when another stops in good order, or after five minutes. Deposits of marks lost writes, and were removed.
 
 ## The problem
 
@@ -64,6 +64,8 @@ So will a damaged receipt with such a list, or a holder that is removed and stil
 The loss is a death during a reboot, and a reboot in the 9 s before a death is known. A stop could demote any voter that does not answer, but then nodes that stop together would demote each other.
 
 ## What it rests on
+
+[A later entry](seats.md) widens who may go on after `remove`, and demotes before any replacement.
 
 **A demotion** is two ordinary changes in the log. Clocks and gossip only say when to try. A group of two has every commit on both disks, so after `remove` the survivor makes the learner its partner with nothing lost: no index is skipped, and images and tokens stay.
 It refuses if its own disk is in doubt, or if its log has both steps of a change of voters.

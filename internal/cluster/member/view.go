@@ -221,6 +221,14 @@ func (v *view) Lost(id peer.ID, patience time.Duration) bool {
 	return v.removed[id] || m != nil && (m.Health == Retired || m.Health == Down && time.Since(m.downSince) >= patience)
 }
 
+// AwayFor returns how long gossip has had a node down or retired.
+func (v *view) AwayFor(id peer.ID) time.Duration {
+	if since := v.firstHand(id).downSince; !since.IsZero() {
+		return time.Since(since)
+	}
+	return 0
+}
+
 func (v *view) record(id peer.ID) (record, bool) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()

@@ -33,9 +33,9 @@ type changeRequest struct {
 	Change change    `cbor:"3,keyasint"`
 }
 
-// isSecondHalf reports whether the node that is to keep its place has lost its vote already.
+// isSecondHalf reports whether the node that is to be demoted has lost its vote already.
 func (req changeRequest) isSecondHalf() bool {
-	return req.Change.KeepsPlace && !slices.Contains(req.Voters, req.Change.Old)
+	return req.Change.isDemotion() && !slices.Contains(req.Voters, req.Change.Old)
 }
 
 func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
@@ -54,7 +54,7 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 		return r.seekMembers(ctx, id, members)
 	}
 	if j.outlive {
-		return r.outlive(ctx, id, members, j.Fresh)
+		return r.outlive(ctx, id)
 	}
 	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining && !j.isUrgent {
 		r.makeWay(ctx, id, j.Fresh)
@@ -67,6 +67,9 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 		ctx, stop = context.WithCancelCause(ctx)
 		defer stop(nil)
 		go r.stopWithoutRoom(ctx, id, j.Fresh, func() { stop(refusal{fmt.Errorf("%s has no room for it", r.nameOf(j.Fresh))}) })
+		if slices.Contains(members.Learners, j.Old) {
+			go r.stopOnReturn(ctx, j.Old, func() { stop(fmt.Errorf("%s is back", r.nameOf(j.Old))) })
+		}
 	}
 	switch {
 	case j.leave:
@@ -204,8 +207,11 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	}
 	ctx, stop := r.whileAnswering(ctx, req.Change.Fresh)
 	defer stop()
-	go r.stopWithoutQuorum(ctx, req.Voters, stop)
-	if req.isSecondHalf() && len(g.Members().Learners) > 0 {
+	go r.stopWithoutQuorum(ctx, req.Group, g.Members(), stop)
+	if req.Change.isDemotion() {
+		defer time.AfterFunc(demotionTimeout, stop).Stop()
+	}
+	if req.isSecondHalf() && slices.Contains(g.Members().Learners, req.Change.Old) {
 		return g.Members(), nil // the first try has got there after all
 	}
 	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
@@ -213,6 +219,8 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	}
 	if req.Change.KeepsPlace {
 		failpoint.Hit("repair.demoted")
+		ctx, cancel := context.WithTimeout(r.ctx, demotionTimeout) // whether or not the caller still waits
+		defer cancel()
 		if err := g.Enrol(ctx, req.Change.Old); err != nil {
 			return group.Members{}, err
 		}
@@ -221,9 +229,9 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 }
 
 // stopWithoutQuorum frees the slot of a change that cannot commit, for groups that can still be saved.
-func (r *Repairer) stopWithoutQuorum(ctx context.Context, voters []peer.ID, stop context.CancelFunc) {
+func (r *Repairer) stopWithoutQuorum(ctx context.Context, id group.ID, members group.Members, stop context.CancelFunc) {
 	for wait.For(ctx, r.Tick) {
-		if !(wal.Members{Voters: voters}).Quorum(r.isUp) {
+		if !(wal.Members{Voters: members.Voters}).Quorum(r.isUp) || len(members.Learners) > 0 && r.burdenOf(id, members) != 0 {
 			stop()
 		}
 	}

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,14 +10,14 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
-	"tidewell/internal/failpoint"
 	"tidewell/internal/format"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
+	"tidewell/internal/wait"
 )
 
 // While one voter of three is down, a reboot of another stops the group: it must hear both. So a voter that stays
-// down and is not replaced, or is down when another stops, is made a learner. The other two were both needed for each
+// away, or is down when another stops, is made a learner. The other two were both needed for each
 // commit already, and once the log says so, each can vouch for the other.
 // See journal/design/reboot-beside-dead-node.md.
 
@@ -27,21 +26,18 @@ const (
 	stopDemotionPatience = 20 * time.Second
 	// stopDemotionTicks spares a node that is only paused. It may return while this one is away, and is then needed.
 	stopDemotionTicks = 12
+	// stopDemotionTries allows for the hand-overs of the same stop, which move the lead.
+	stopDemotionTries = 6
+	// demotionTimeout gives up on a pair that does not commit.
+	demotionTimeout = 10 * time.Second
 )
 
-// planDemoting returns a job with no reason unless one voter of three has been down for so long, and the others are up.
+// planDemoting returns a job with no reason if no voter is to be demoted.
 func (r *Repairer) planDemoting(members group.Members, after time.Duration) job {
-	silent := slices.DeleteFunc(slices.Clone(members.Voters), func(id peer.ID) bool {
-		n, known := r.Members.Get(id)
-		return known && n.Health == member.Up && n.Level >= format.Seven // an earlier release would drop the learner
-	})
-	if len(members.Voters) != placement.Copies || len(silent) != 1 || len(members.Learners)+len(members.Leaving) > 0 {
-		return job{}
+	if silent := r.Seats.ToDemote(members, after); silent != 0 {
+		return job{why: "demote a silent voter", members: members, change: change{Old: silent, KeepsPlace: true}}
 	}
-	if n, known := r.Members.Get(silent[0]); !known || n.Health != member.Down || !r.Members.Lost(n.ID, after) {
-		return job{}
-	}
-	return job{why: "demote a silent voter", members: members, change: change{Old: silent[0], KeepsPlace: true}}
+	return job{}
 }
 
 // planEnrolling follows the search for a third voter among the nodes that are up. A demotion drops a voter and then enrols it,
@@ -87,41 +83,37 @@ func (r *Repairer) demoteNow(ctx context.Context, id group.ID) error {
 	partner := slices.IndexFunc(members.Voters, func(id peer.ID) bool { return id != r.self && id != j.Old })
 	ctx, stop := r.Members.Peers.WhileAnswering(ctx, members.Voters[partner])
 	defer stop()
-	return r.run(ctx, id, j)
-}
-
-// withDemoted counts the learner of a pair as the third voter while it is down, so that it is replaced no sooner and no later than one.
-// Once it is up, it is the first choice for the missing copy.
-func (s *survey) withDemoted(id group.ID, members group.Members, v voters) (_ voters, counted bool) {
-	if v.count() != placement.Copies-1 || len(members.Learners) != 1 {
-		return v, false
+	j.isUrgent = true
+	err := r.run(ctx, id, j)
+	for try := 1; err != nil && try < stopDemotionTries && wait.For(ctx, r.ticks(try)/10); try++ {
+		if j.members, _ = r.Groups.Members(id); !slices.Contains(j.members.Voters, j.Old) || r.Seats.ToDemote(j.members, 0) == j.Old {
+			err = r.run(ctx, id, j)
+		}
 	}
-	if n, known := s.Members.Get(members.Learners[0]); !known || n.Health != member.Down {
-		return v, false
-	}
-	all := s.classify(id, slices.Concat(members.Voters, members.Learners))
-	all.want = v.want
-	return all, true
-}
-
-// heirOf returns the learner of a pair, if that is up and the other voter has been removed.
-func (s *survey) heirOf(members group.Members) peer.ID {
-	if len(members.Voters) == 2 && slices.Contains(members.Voters, s.self) && slices.ContainsFunc(members.Voters, s.Members.Removed) &&
-		len(members.Learners) == 1 && s.isUp(members.Learners[0]) {
-		return members.Learners[0]
-	}
-	return 0
-}
-
-// outlive lets `remove` suffice where a demoted voter would have made a quorum with this node.
-func (r *Repairer) outlive(ctx context.Context, id group.ID, members group.Members, heir peer.ID) error {
-	if err := r.Directory.Expect(ctx, id, members, heir); err != nil {
-		return fmt.Errorf("name its second node in the directory: %w", err)
-	}
-	if err := r.Groups.Outlive(id, heir); err != nil {
-		return err
-	}
-	failpoint.Hit("repair.outlived")
-	_, err := r.resume(ctx, id, heir)
 	return err
+}
+
+// withDemoted counts a demoted voter as the third while it is away, so that it is replaced no sooner and no later than one.
+// Once it is up, it is the first choice for the missing copy.
+func (s *survey) withDemoted(id group.ID, n *note, members group.Members, v voters) (_ voters, demoted peer.ID) {
+	if demoted = s.Seats.Demoted(members); demoted == 0 {
+		return v, 0
+	}
+	if slices.ContainsFunc(members.Learners, s.isUp) { // that one need not wait until the other is given up
+		v.lost = append(v.lost, demoted)
+		return v, demoted
+	}
+	n.demoted = demoted
+	all := s.classify(id, append(slices.Clone(members.Voters), demoted))
+	all.want = v.want
+	return all, demoted
+}
+
+// stopOnReturn ends the copy for a demoted voter's successor, if that voter returns.
+func (r *Repairer) stopOnReturn(ctx context.Context, demoted peer.ID, stop func()) {
+	for wait.For(ctx, r.Tick) {
+		if r.isUp(demoted) {
+			stop()
+		}
+	}
 }

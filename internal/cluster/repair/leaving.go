@@ -55,7 +55,7 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 	if !v.healthy() || !s.node.Draining && (!s.quiet || !s.couldSeparate(v, members)) {
 		return job{}, 0
 	}
-	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(members, placement.ByLoad(s.roomy))))
+	successor, gain, ok := v.successor(s.node, n.willing(v, s.learnersFirst(n, members, placement.ByLoad(s.roomy))))
 	if ok && s.node.Draining {
 		if better, isAway := s.betterButAway(n, v, successor); isAway && gain < 0 {
 			if successor = better; better.Health != member.Up {

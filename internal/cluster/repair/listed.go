@@ -8,6 +8,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
@@ -24,7 +25,7 @@ func (r *Repairer) checkNotReplaced(ctx context.Context, id group.ID) error {
 		return fmt.Errorf("look up its present nodes: %w", err)
 	}
 	nodes := listed.Since(own.Members.Index)
-	if !listed.Complete {
+	if !listed.Complete || listed.Index > own.Members.Index && seats.Pair(listed.Members) != nil { // it does not name a demoted voter
 		nodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes, r.possibleHosts(id)))))
 	}
 	found, err := r.takeCensus(ctx, nodes, id)

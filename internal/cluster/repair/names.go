@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/wal"
@@ -122,7 +123,7 @@ func (r *Repairer) FreeNameIfLost(ctx context.Context, id app.ID) error {
 		return err
 	}
 	found, err := r.replicasOf(ctx, directory.GroupID(id))
-	if !known.Complete {
+	if !known.Complete || seats.Pair(known.Members) != nil { // the directory does not name a demoted voter
 		known.Joining = slices.Concat(known.Joining, found.silent)
 	}
 	if err != nil || len(found.replicas)+len(found.awaited(known.Joining)) > 0 {

@@ -17,6 +17,8 @@ type change struct {
 	KeepsPlace bool `cbor:"3,keyasint,omitempty"`
 }
 
+func (c change) isDemotion() bool { return c.KeepsPlace && c.Fresh == 0 }
+
 // voters is a group's voters, sorted by what has become of their nodes.
 type voters struct {
 	kept []member.Node // up, or down for too short a time to give up on

@@ -13,6 +13,7 @@ import (
 
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
@@ -36,6 +37,8 @@ type Stranded struct {
 	Awaited []peer.ID
 	// Rivals lists the nodes with whole copies, if their histories differ. The operator then chooses the Survivor.
 	Rivals []peer.ID
+
+	pairs []peer.ID // the nodes whose replicas may be able to go on with nothing lost
 }
 
 type censusRequest struct {
@@ -94,6 +97,11 @@ func (r *Repairer) strandedAmong(ctx context.Context, nodes []peer.ID, groups ..
 func (r *Repairer) judge(id group.ID, c census) (Stranded, bool) {
 	s, stranded := Judge(c.replicas[id], c.answering, c.isRemoved)
 	s.Group = id
+	for _, node := range slices.Sorted(maps.Keys(c.replicas[id])) {
+		if replica := c.replicas[id][node]; replica.Whole && seats.Pair(group.MembersOf(replica.Members)) != nil {
+			s.pairs = append(s.pairs, node)
+		}
+	}
 	shard, isShard := directory.ShardOf(id)
 	if !isShard {
 		stack, _ := directory.StackOf(id)

@@ -23,6 +23,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/statefile"
@@ -38,6 +39,7 @@ type Options struct {
 	Members   *member.List
 	Groups    *group.Host
 	Directory *directory.Directory
+	Seats     seats.View
 	Hooks
 	// WeightOf returns what a stack's replica adds to this node's load.
 	WeightOf func(id app.ID) placement.Weight
@@ -47,7 +49,7 @@ type Options struct {
 	Reserve *statefile.Reserve
 	// After is how long a node may be down; zero means DefaultAfter.
 	After time.Duration
-	// DemoteAfter is how long it may keep its votes, where it is not replaced; zero means DefaultAfter.
+	// DemoteAfter is how long it may keep its votes; zero means DefaultAfter.
 	DemoteAfter time.Duration
 	// Tick is the time between looks for work, and scales all other pacing.
 	Tick   time.Duration
@@ -158,6 +160,8 @@ type note struct {
 	sought      time.Time // when it last looked for its members
 	pleaded     time.Time // when it last asked to be replaced
 	notBefore   time.Time
+	holdUp      holdUp
+	heldUpSince time.Time // or when it last tried to go on
 	listed      uint64    // index of the membership that the directory is known to have
 	askedMovers time.Time // when it last asked whose move has left a surplus voter
 	moverless   uint64    // index of the membership for which the answer was nobody's
@@ -165,6 +169,7 @@ type note struct {
 	declinedAt  time.Time
 	unanswered  peer.ID               // the node whose silence was the last refusal
 	awaited     peer.ID               // the node that a drain waits for, rather than crowd a failure domain
+	demoted     peer.ID               // the last learner that had a seat while it was away
 	passedOver  map[peer.ID]time.Time // nodes that could not take a replica, and until when
 }
 
@@ -198,6 +203,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, sharedCall, r.serveShared)
 	peer.Handle(opts.Members.Peers, heldCall, r.serveHeld)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
+	peer.Handle(opts.Members.Peers, outliveCall, r.serveOutlive)
 	peer.Handle(opts.Members.Peers, refoundCall, r.serveRefound)
 	peer.Handle(opts.Members.Peers, makersCall, r.serveMakers)
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
@@ -299,6 +305,9 @@ func (r *Repairer) finish(o outcome) {
 	if o.job.seek {
 		n.sought = time.Now()
 		return
+	}
+	if o.job.outlive {
+		n.heldUpSince = time.Now()
 	}
 	if o.job.askMovers {
 		if n.askedMovers = time.Now(); o.err == nil {

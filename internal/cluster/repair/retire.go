@@ -11,6 +11,7 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/damage"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
@@ -104,7 +105,7 @@ func (r *Repairer) serveShared(_ context.Context, _ peer.ID, with peer.ID) (map[
 		members, err := r.Groups.Members(id)
 		if damage.Unsure(err) {
 			return nil, fmt.Errorf("read replica %s: %w", id, err)
-		} else if slices.Contains(members.Voters, with) || slices.Contains(members.Leaving, with) {
+		} else if slices.Contains(seats.Holders(members), with) {
 			shared[id] = members
 		}
 	}
@@ -122,15 +123,16 @@ func (r *Repairer) dropReplaced(ctx context.Context, node peer.ID, left map[grou
 	for id, known := range left {
 		newest, whole := heldByQuorum(replicas[id])
 		if newest.Index < known.Index || len(newest.Voters) == 0 {
-			newest, whole = wal.Members{Voters: known.Voters}, false
+			newest, whole = wal.Members{Voters: known.Voters, Learners: known.Learners}, false
 		}
 		stack, _ := directory.StackOf(id)
+		isNeeded := slices.Contains(seats.Holders(group.MembersOf(newest)), node)
 		switch {
-		case whole && !newest.Votes(node), r.Directory.Abandoned(stack), len(replicas[id]) == 0 && r.isUnnamed(ctx, id):
+		case whole && !isNeeded, r.Directory.Abandoned(stack), len(replicas[id]) == 0 && r.isUnnamed(ctx, id):
 			delete(left, id)
 		case len(replicas[id]) == 0 || !newest.Quorum(r.isUp):
 			stuck = append(stuck, fmt.Sprintf("%s has no quorum without %s", NameOf(id), r.namesOfSilent(newest.Voters)))
-		case len(up) < placement.Copies && newest.Votes(node):
+		case len(up) < placement.Copies && isNeeded:
 			stuck = append(stuck, NameOf(id)+" has no other node to go to")
 		}
 	}

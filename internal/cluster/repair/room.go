@@ -79,7 +79,7 @@ func (s *survey) roomierPlace(id group.ID, n *note, members group.Members, v vot
 	}
 	bytes := max(data, s.WeightOf(stack).Bytes)
 	ample := slices.DeleteFunc(slices.Clone(s.roomy), func(c member.Neighbour) bool { return room.IsTight(data, c.FreeBytes-bytes) })
-	candidates := s.learnersFirst(members, placement.ByLoad(ample))
+	candidates := s.learnersFirst(n, members, placement.ByLoad(ample))
 	candidates = slices.DeleteFunc(candidates, func(c member.Node) bool {
 		return time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c) || c.Short
 	})

@@ -38,6 +38,11 @@ func (r *Repairer) Recover(ctx context.Context, s Stranded) (survivor peer.ID, _
 	case s.Survivor == 0:
 		return 0, errors.New("every copy that is left is damaged")
 	}
+	for _, node := range s.pairs { // repair would, in a moment
+		if _, err := peer.Call[struct{}](ctx, r.Members.Peers, node, outliveCall, s.Group); err == nil {
+			return node, nil
+		}
+	}
 	_, err := peer.Call[struct{}](ctx, r.Members.Peers, s.Survivor, salvageCall, s.Group)
 	if errors.Is(err, group.ErrUnknown) && len(s.Rivals) == 0 { // it had left the group, and has given up its copy since the census
 		if again, err := r.strandedAmong(ctx, placement.IDs(r.Members.All()), s.Group); err != nil {

@@ -18,6 +18,7 @@ import (
 	"tidewell/internal/front/token"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
+	"tidewell/internal/store/group"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
 )
@@ -75,7 +76,11 @@ func (a *API) createFork(call *stackCall) error {
 		home := max(slices.Index(known.Replicas, known.Owner), 0) // which is never behind
 		nodes := slices.Concat(known.Replicas[home:], known.Replicas[:home])
 		if len(nodes) < placement.Copies { // a demoted voter may be the only third copy to be had
-			nodes = append(nodes, known.Learners...)
+			members := group.Members{Voters: known.Replicas, Learners: known.Learners}
+			if demoted := a.Cluster.Seats.Demoted(members); demoted != 0 { // and not also its successor
+				return append(nodes, demoted), nil
+			}
+			nodes = append(nodes, known.Learners[:min(len(known.Learners), 1)]...)
 		}
 		return nodes, nil
 	})

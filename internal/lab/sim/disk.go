@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewell/internal/store/group"
@@ -25,6 +26,17 @@ type diskFault struct {
 func (n *Node) SlowSyncs(by time.Duration) {
 	n.diskFault.Store(&diskFault{ops: []string{"sync"}, latency: by, chance: 1})
 }
+
+var fullDisk = diskFault{ops: []string{"write", "create", "mkdir"}, err: syscall.ENOSPC, chance: 1}
+
+// FillDisk makes each write fail, until the disks heal.
+func (n *Node) FillDisk() {
+	n.cluster.Notef("disk of node %d is full", n.ID)
+	n.diskFault.Store(&fullDisk)
+}
+
+// IsFull reports whether FillDisk is in force.
+func (n *Node) IsFull() bool { return n.diskFault.Load() == &fullDisk }
 
 // mount gives a process its view of the node's disk, on which every call takes time.
 func (n *Node) mount(p *Process) disk.FS {

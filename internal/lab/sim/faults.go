@@ -33,7 +33,7 @@ func (c *Cluster) Torment(d time.Duration, damageable group.ID) {
 		func(n *Node) {
 			fault := Pick(dice, []diskFault{
 				{ops: []string{"sync"}, latency: 400 * time.Millisecond, chance: 1},
-				{ops: []string{"write", "create", "mkdir"}, err: syscall.ENOSPC, chance: 1},
+				fullDisk,
 				{ops: allOps, err: syscall.EIO, chance: 0.05},
 			})
 			c.Notef("disk of node %d: %+v", n.ID, fault)

@@ -33,6 +33,8 @@ type Config struct {
 	// RealDir, if set, is where the nodes' folders are mirrored, for machines that use real files.
 	RealDir string
 	Open    func(p *Process, id group.ID, dir string) (group.Machine, error)
+	// Registry, if set, is that of every node.
+	Registry group.Registry
 	// Boot, if set, starts the rest of a process. What it returns stops that.
 	Boot func(p *Process) (stop func())
 }
@@ -110,7 +112,7 @@ func (n *Node) Start() {
 	var err error
 	p.Groups, err = group.NewHost(group.Options{
 		Dir: n.dir, Self: n.ID, Transport: p, Logger: p.Logger, FS: p.FS, Scheduler: n, Seed: n.dice.Uint64(),
-		Marks: n.marks, Gone: func(id peer.ID) bool { return c.Node(id).destroyed.Load() },
+		Registry: c.Registry, Marks: n.marks, Gone: func(id peer.ID) bool { return c.Node(id).destroyed.Load() },
 		// Small limits bring checkpoints, copies and dormancy into every run.
 		Tuning: core.Tuning{
 			Linger: 300 * time.Millisecond, PinnedLinger: 2 * time.Second, CheckpointBytes: 4 << 10, RetainBytes: 512, PacedBytesPerSecond: 4 << 10,

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
@@ -106,7 +107,10 @@ func TestRebootsAndDemotions(t *testing.T) {
 				l.Heal()
 			}
 		}
-		l.settle(func(p caller) bool { return l.write(p, 0) })
+		l.settle(func(p caller) bool {
+			l.outlive(p, func(peer.ID) seats.Node { return seats.Node{Up: true} })
+			return l.write(p, 0)
+		})
 		l.expectDormancy()
 		return l.count()
 	}}.check(t)
@@ -129,30 +133,14 @@ func TestOutliving(t *testing.T) {
 		})
 		l.Torment(stormTime/2, "")
 		l.Node(lost).Destroy()
-		var refused bool
 		outlive := func(p caller) {
-			members, _ := p.Groups.Members(l.id)
-			if p.Yield(); len(members.Voters) == 2 && slices.Contains(members.Voters, lost) && slices.Contains(members.Voters, p.ID) {
-				err := p.Groups.Outlive(l.id, 1+2+3-lost-p.ID)
-				p.Yield()
-				l.Notef("node %d outlives %d: %v", p.ID, lost, err)
-				refused = err != nil
-			} else if len(members.Leaving) > 0 {
-				refused = true
-			}
+			l.outlive(p, func(id peer.ID) seats.Node { return seats.Node{Up: id != lost, Removed: id == lost} })
 		}
 		l.client("heir", outlive)
 		l.Torment(stormTime/2, "")
-		// In the middle of a change of members it takes `recover`, as it does for any move.
-		midChange := func() bool {
-			return slices.ContainsFunc(l.Remaining(), func(n *sim.Node) bool {
-				log, err := n.StoredLog(l.id)
-				return err == nil && (log.Members.Joint() || refused && log.PendingChanges() > 1)
-			})
-		}
 		l.settle(func(p caller) bool {
 			outlive(p)
-			return l.write(p, 0) || midChange()
+			return l.write(p, 0)
 		})
 		return l.count()
 	}}.check(t)

@@ -35,9 +35,18 @@ func (m *Machine) allowedLevel(log *group.Handle) format.Level {
 	if reached == format.Current || m.set.LevelOf == nil {
 		return format.Current
 	}
-	members, common := log.Members(), format.Current
-	for _, node := range slices.Concat(members.Voters, members.Leaving, members.Learners) {
-		common = min(common, m.set.LevelOf(node))
+	return max(reached, m.set.commonLevel(log.Members()))
+}
+
+// commonLevel returns the level that all members know. A voter that is being demoted is no member
+// for a moment, so with fewer than three any node may be the one that returns.
+func (s *Set) commonLevel(members group.Members) format.Level {
+	nodes, common := slices.Concat(members.Voters, members.Leaving, members.Learners), format.Current
+	if len(nodes) < 3 && s.ClusterLevel != nil {
+		common = s.ClusterLevel()
 	}
-	return max(reached, common)
+	for _, node := range nodes {
+		common = min(common, s.LevelOf(node))
+	}
+	return common
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/format"
+	"tidewell/internal/peer"
+	"tidewell/internal/store/group"
 )
 
 // oldestFields lists the stored fields below a type that carry no level tag.
@@ -71,4 +73,10 @@ func TestALaterLevelIsRefusedInARecordAndInACopy(t *testing.T) {
 	head, err := encodeState(State{Level: format.Current + 1})
 	require.NoError(t, err)
 	require.ErrorContains(t, openMachine(t, t.TempDir()).Restore(1, bytes.NewReader(head)), "needs a newer Tidewell")
+}
+
+func TestAPairInTheMiddleOfADemotionRaisesNoLevel(t *testing.T) {
+	set := &Set{LevelOf: func(peer.ID) format.Level { return format.Current }, ClusterLevel: func() format.Level { return format.Five }}
+	require.Equal(t, format.Five, set.commonLevel(group.Members{Voters: []peer.ID{1, 2}}))
+	require.Equal(t, format.Current, set.commonLevel(group.Members{Voters: []peer.ID{1, 2}, Learners: []peer.ID{3}}))
 }

@@ -32,6 +32,8 @@ type Hooks interface {
 type Set struct {
 	// LevelOf returns the level that a node has announced. Set it before the first claim; without it, all nodes are current.
 	LevelOf func(peer.ID) format.Level
+	// ClusterLevel, if set with LevelOf, returns the lowest of all nodes.
+	ClusterLevel func() format.Level
 	// Stock, if set before the first Open, has the blocks of an empty database.
 	Stock *volume.Stock
 	// Pace, if set before the first Open, is that of the volumes.

@@ -161,7 +161,8 @@ func (realScheduler) After(d time.Duration, run func()) func() {
 type Members struct {
 	Voters   []peer.ID
 	Leaving  []peer.ID // still vote, until a change in progress ends
-	Learners []peer.ID // being filled by Replace; they do not vote
+	Outgoing []peer.ID // all the earlier voters, until then
+	Learners []peer.ID // being filled by Replace, or demoted; they do not vote
 	Index    uint64    // of the log entry that set it; higher is newer
 }
 

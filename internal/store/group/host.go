@@ -214,18 +214,19 @@ func (h *Host) Members(id ID) (Members, error) {
 	last := s.lastMembers
 	s.mu.Unlock()
 	if !known && len(last.Voters) > 0 {
-		return publicMembers(last), nil
+		return MembersOf(last), nil
 	}
 	status, err := s.awaitStatus()
 	if err == nil && len(status.Members.Voters) == 0 {
 		err = ErrDamaged
 	}
-	return publicMembers(status.Members), err
+	return MembersOf(status.Members), err
 }
 
-func publicMembers(m wal.Members) Members {
+// MembersOf describes a log's members.
+func MembersOf(m wal.Members) Members {
 	leaving := slices.DeleteFunc(slices.Clone(m.Outgoing), func(id peer.ID) bool { return slices.Contains(m.Voters, id) })
-	return Members{Voters: slices.Clone(m.Voters), Leaving: leaving, Learners: slices.Clone(m.Learners), Index: m.Index}
+	return Members{Voters: slices.Clone(m.Voters), Leaving: leaving, Outgoing: slices.Clone(m.Outgoing), Learners: slices.Clone(m.Learners), Index: m.Index}
 }
 
 // Damaged has this replica's machine rebuilt from the others. It does not block. Meanwhile the

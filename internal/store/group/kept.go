@@ -93,7 +93,7 @@ func (h *Host) ReviveFork(f Fork, as ID, partner peer.ID) error {
 	s := h.ensure(as)
 	err := h.takeFork(f, func() error {
 		return s.awaitJob(func() error {
-			_, fresh, err := s.salvageFolder(h.forkPath(f), h.pairWith(partner), asAnother)
+			_, fresh, err := s.salvageFolder(h.forkPath(f), nil, h.pairWith(partner), asAnother)
 			if err == nil { // there is no better copy to wait for
 				err = h.opts.FS.RemoveAll(filepath.Join(h.forkPath(f), damagedName))
 			}

@@ -3,7 +3,6 @@ package group_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,24 +18,28 @@ import (
 type registry struct {
 	away atomic.Bool
 
-	mu    sync.Mutex
-	named []peer.ID
+	mu      sync.Mutex
+	members group.Members
+	joining []peer.ID
 }
 
 func (r *registry) Expect(_ context.Context, _ group.ID, members group.Members, fresh peer.ID) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.named = append(slices.Clone(members.Voters), fresh)
+	r.members, r.joining = members, []peer.ID{fresh}
 	return nil
 }
 
-func (r *registry) Since(context.Context, group.ID, uint64) ([]peer.ID, error) {
+func (r *registry) Since(_ context.Context, _ group.ID, index uint64) (later, joining []peer.ID, _ error) {
 	if r.away.Load() {
-		return nil, errors.New("no quorum")
+		return nil, nil, errors.New("no quorum")
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.named, nil
+	if r.members.Index > index {
+		later = r.members.Voters
+	}
+	return later, r.joining, nil
 }
 
 // forgetTwoMoves leaves a second record on nodes 4 and 5. Node 2 is gone, and 1 and 3 are stopped and know of neither.

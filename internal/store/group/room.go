@@ -56,10 +56,11 @@ func (g *roomGuard) leavesTooLittle(freeBytes int64) bool {
 }
 
 // guard stops a fetch in time. A new replica stops much sooner than a voter, for which a quorum
-// may be waiting, or than the diff of a learner that has kept its copy.
+// may be waiting, than the diff of a learner that has kept its copy, or than a demoted voter.
 func (f *fetch) guard(fetched wal.Contents, isDiff bool, data io.Reader) io.Reader {
 	opts := &f.host.opts
-	if opts.SpareBytes != nil && !isDiff && !fetched.Members.Votes(opts.Self) {
+	isThird := len(fetched.Members.Voters) == 2 && len(fetched.Members.Learners) == 1 // a demoted voter's successor is a second learner
+	if opts.SpareBytes != nil && !isDiff && !fetched.Members.Votes(opts.Self) && !isThird {
 		data = &spareGuard{Reader: data, slot: f.slot}
 	}
 	return &roomGuard{Reader: data, freeBytes: opts.FreeBytes, fetch: f}

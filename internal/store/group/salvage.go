@@ -92,7 +92,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID, kind
 		return ErrNotStranded
 	}
 	s.halt(errors.New("replica is being salvaged"))
-	old, fresh, err := s.salvageFolder(s.path(""), voters, kind)
+	old, fresh, err := s.salvageFolder(s.path(""), forsaken, voters, kind)
 	s.mu.Lock()
 	if s.stored = nil; err == nil {
 		s.lastMembers = fresh.Members
@@ -105,7 +105,7 @@ func (s *slot) salvage(gone func(peer.ID) bool, forsaken, voters []peer.ID, kind
 }
 
 // salvageFolder gives a replica that is not loaded a new log, which follows all of its old one.
-func (s *slot) salvageFolder(dir string, voters []peer.ID, kind salvageKind) (old, fresh wal.Contents, _ error) {
+func (s *slot) salvageFolder(dir string, forsaken, voters []peer.ID, kind salvageKind) (old, fresh wal.Contents, _ error) {
 	log, old, err := wal.Open(s.host.opts.FS, dir)
 	if err != nil {
 		return old, fresh, err
@@ -113,10 +113,9 @@ func (s *slot) salvageFolder(dir string, voters []peer.ID, kind salvageKind) (ol
 	defer log.Close()
 	base := wal.Position{Term: old.Term + salvageLeap, Index: old.Last().Index + salvageLeap}
 	if kind == keepingAll {
-		if err := s.checkHasAll(old); err != nil {
+		if base, err = s.followAll(old, forsaken, voters); err != nil {
 			return old, fresh, err
 		}
-		base = wal.Position{Term: old.Term + 1, Index: old.Last().Index + 1} // a Salvage elsewhere overrules it
 	}
 	fresh = logFrom(base, voters)
 	fresh.History = old.Reigns().Then(wal.Reign{Term: base.Term, First: old.Last().Index + 1})

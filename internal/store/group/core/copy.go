@@ -68,14 +68,20 @@ func (c *Core) offerCopy(to peer.ID) {
 	}
 }
 
-// paired reports whether this replica and the other are the only two voters of a set that must
-// agree. There is then no quorum without the other, and no need for one: nothing was ever
-// decided that this replica lacks.
+// paired is false for a log that is short of what its replica may have forgotten. Its members may be long outdated.
 func (c *Core) paired(other peer.ID) bool {
-	pair := []peer.ID{min(c.cfg.Self, other), max(c.cfg.Self, other)}
-	m := c.state.Members
-	// The pair's say ends only with a change that this replica has: the next, or the one after.
-	return slices.Equal(m.Outgoing, pair) && c.pendingChanges() == 0 || slices.Equal(m.Voters, pair) && c.pendingChanges() <= 1
+	return !c.log.last().Before(c.doubt.Last) && Paired(c.state.Members, c.pendingChanges(), []peer.ID{min(c.cfg.Self, other), max(c.cfg.Self, other)})
+}
+
+// Paired reports whether two nodes, in order, are the only voters of a set that must agree, by the log of one
+// of them. There is then no quorum without the other, and no need for one: nothing was ever decided that this log lacks.
+func Paired(m wal.Members, pendingChanges int, pair []peer.ID) bool {
+	// The pair's say ends only with a change that this log has: the next, or the one after.
+	// It begins with the second step of a change, as the other may commit with the third until it knows of the first.
+	if slices.Equal(m.Voters, pair) {
+		return pendingChanges == 1 || pendingChanges == 0 && !m.Joint()
+	}
+	return slices.Equal(m.Outgoing, pair) && pendingChanges == 0
 }
 
 // Copy is a copy being sent.

@@ -21,15 +21,26 @@ type change struct {
 	old, fresh peer.ID
 	onlyLearns bool   // fresh is not to vote
 	proposedAt uint64 // the index of its latest step
+	probedAt   uint64 // the index of the entry that a pair must store before it is left alone
 }
 
 func (ch *change) reached(m wal.Members) bool {
 	return !m.Joint() && !m.Has(ch.old) && (ch.fresh == 0 || m.Votes(ch.fresh) || ch.onlyLearns && m.Has(ch.fresh))
 }
 
-// Replace swaps a member for a new voter. Either may be 0.
+// leavesPair reports whether a change takes the vote from one of three.
+func leavesPair(m wal.Members, old, fresh peer.ID) bool {
+	return fresh == 0 && len(m.Voters) == 3 && slices.Contains(m.Voters, old)
+}
+
+// Replace swaps a member for a new voter. Either may be 0. Dropping one voter of three
+// waits until the other two are seen to commit, and goes before a change that waits for a copy.
 func (c *Core) Replace(old, fresh peer.ID) *Request {
-	voters := c.state.Members.Voters
+	members := c.state.Members
+	voters := members.Voters
+	if r := c.reign; r != nil && r.change != nil && r.change.fresh != 0 && leavesPair(members, old, fresh) && !members.Joint() && c.pendingChanges() == 0 {
+		c.Withdraw(r.change.request, errors.New("a voter is dropped first"))
+	}
 	switch {
 	case c.reign == nil:
 		return Failed(ErrNotLeader)
@@ -67,18 +78,21 @@ func (c *Core) pursueChange() {
 	step := func(kind raftpb.ConfChangeType, id peer.ID) *raftpb.ConfChangeSingle {
 		return &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))}
 	}
+	// A failed change may have left one.
+	stale := slices.IndexFunc(members.Learners, func(id peer.ID) bool { return id != ch.old && id != ch.fresh })
+	joins := ch.fresh != 0 && !members.Votes(ch.fresh)
 	var next raftpb.ConfChangeV2
 	switch {
 	case ch.reached(members):
 		c.finishChange()
 		return
-	case ch.fresh != 0 && !members.Has(ch.fresh) && len(members.Learners) > 0:
-		next.Changes = append(next.Changes, step(raftpb.ConfChangeRemoveNode, members.Learners[0])) // left by a failed change
+	case joins && !ch.onlyLearns && stale >= 0:
+		next.Changes = append(next.Changes, step(raftpb.ConfChangeRemoveNode, members.Learners[stale]))
 	case ch.fresh != 0 && !members.Has(ch.fresh):
 		next.Changes = append(next.Changes, step(raftpb.ConfChangeAddLearnerNode, ch.fresh))
-	case slices.Contains(members.Learners, ch.old):
+	case slices.Contains(members.Learners, ch.old) && !joins: // until then it may return
 		next.Changes = append(next.Changes, step(raftpb.ConfChangeRemoveNode, ch.old))
-	case ch.fresh != 0 && !members.Votes(ch.fresh) && !c.within(ch.fresh, promoteLagBytes):
+	case joins && !c.within(ch.fresh, promoteLagBytes), leavesPair(members, ch.old, ch.fresh) && !c.pairCommits(ch):
 		return
 	case ch.fresh == 0 && len(members.Voters) == 1:
 		c.reign.change = nil
@@ -95,6 +109,22 @@ func (c *Core) pursueChange() {
 	}
 	ch.proposedAt = c.log.last().Index + 1
 	_ = c.raft.ProposeConfChange(&next) // a dropped step leaves the caller to its deadline
+}
+
+// pairCommits reports whether both voters that are to stay have their data, and have stored an entry that came after the request.
+// Else the one that is to go could commit its own leaving on its return, and leave a pair that commits nothing.
+func (c *Core) pairCommits(ch *change) bool {
+	if ch.probedAt == 0 {
+		ch.probedAt = c.log.last().Index + 1
+		_ = c.raft.Propose(nil) // as for a dropped step
+	}
+	stored, _ := c.Progress()
+	return !slices.ContainsFunc(c.state.Members.Voters, func(id peer.ID) bool {
+		if f := c.reign.followers[id]; f != nil {
+			return id != ch.old && (f.needsCopy || f.match < ch.probedAt)
+		}
+		return id != ch.old && stored < ch.probedAt
+	})
 }
 
 func (c *Core) finishChange() {
@@ -132,6 +162,36 @@ func (c *Core) applyChange(entry *raftpb.Entry) {
 		}
 		c.noteRole()
 	}
+}
+
+// Configurations returns each set of members by which a leader may have committed entries that a log does not know of.
+func Configurations(log wal.Contents) ([]wal.Members, error) {
+	now := wal.Members{Voters: log.Members.Voters, Outgoing: log.Members.Outgoing}
+	all := []wal.Members{now}
+	if now.Joint() { // a leader goes by the earlier voters until it knows that the change is committed
+		all = append(all, wal.Members{Voters: now.Outgoing})
+	}
+	for _, entry := range log.Entries {
+		if entry.GetType() == raftpb.EntryNormal || entry.GetIndex() <= log.Members.Index {
+			continue
+		}
+		var decoded raftpb.ConfChangeV2
+		if err := proto.Unmarshal(entry.GetData(), &decoded); err != nil {
+			return nil, fmt.Errorf("decode change of members at %d: %w", entry.GetIndex(), err)
+		}
+		next := wal.Members{Voters: slices.Clone(now.Voters)}
+		if _, enters := decoded.EnterJoint(); enters {
+			next.Outgoing = now.Voters
+		}
+		for _, step := range decoded.GetChanges() {
+			node := peer.ID(step.GetNodeId())
+			if next.Voters = slices.DeleteFunc(next.Voters, func(id peer.ID) bool { return id == node }); step.GetType() == raftpb.ConfChangeAddNode {
+				next.Voters = append(next.Voters, node)
+			}
+		}
+		now, all = next, append(all, next)
+	}
+	return all, nil
 }
 
 func confState(m wal.Members) *raftpb.ConfState {

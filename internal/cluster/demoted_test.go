@@ -1,0 +1,163 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tidewell/internal/app"
+	"tidewell/internal/cluster/directory"
+	"tidewell/internal/cluster/repair"
+	"tidewell/internal/peer"
+	"tidewell/internal/store/group"
+	"tidewell/internal/store/group/disk"
+)
+
+func demoteSoon(nodes []*node) {
+	for _, n := range nodes {
+		n.cfg.DemoteAfter = time.Second
+	}
+}
+
+func TestADrainThatFailsLeavesTheNodeToBeDemotedAndFailsAgain(t *testing.T) {
+	nodes := newNodes(t, 3)
+	for _, n := range nodes {
+		n.cfg.DemoteAfter = 3 * time.Second
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	dead := nodes[2].id()
+	nodes[2].stop()
+	eventually(t, func(c *assert.CollectT) { require.True(c, nodes[0].Members.Lost(dead, 0)) })
+	require.ErrorIs(t, nodes[0].drain(dead, nil), repair.ErrStillNeeded)
+	for _, id := range nodes[0].Groups.List() {
+		nodes[0].awaitLearner(id, dead)
+	}
+	require.ErrorIs(t, nodes[0].drain(dead, nil), repair.ErrStillNeeded)
+}
+
+func TestAVoterIsDemotedThoughItsSuccessorTakesNoCopy(t *testing.T) {
+	nodes := newNodes(t, 4)
+	demoteSoon(nodes)
+	pinReplicas(nodes)
+	for _, n := range nodes {
+		n.cfg.RepairAfter = n.cfg.DemoteAfter
+	}
+	nodes[3].cfg.OpenMachine = func(app.ID, string) (group.Machine, error) { return nil, unix.ENOSPC }
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	nodes[0].write(a.ID, "before")
+	requireOnly(nodes, a)
+	absent, id := nodes[2].id(), directory.GroupID(a.ID)
+	nodes[2].stop()
+	eventually(t, func(c *assert.CollectT) {
+		members, _ := nodes[0].Groups.Members(id)
+		require.ElementsMatch(c, []peer.ID{absent, nodes[3].id()}, members.Learners)
+	})
+	nodes[0].switchOff()
+	start(nodes[0])
+	nodes[1].write(a.ID, "beside the dead")
+
+	start(nodes[2])
+	nodes[2].requireHas(a.ID, "beside the dead")
+}
+
+func TestAPairWithoutALearnerOutlivesARemovedVoter(t *testing.T) {
+	nodes := newNodes(t, 3)
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	removed, absent := nodes[1].id(), nodes[2].id()
+	nodes[2].stop()
+	nodes[1].write(a.ID, "on two disks")
+	eventually(t, func(c *assert.CollectT) {
+		require.NoError(c, nodes[0].lead(a.ID, func(ctx context.Context, g *group.Handle) error { return g.Replace(ctx, absent, 0) }))
+	})
+	nodes[1].stop()
+	start(nodes[2])
+	require.NoError(t, nodes[0].Members.Remove(removed))
+	nodes[2].requireHas(a.ID, "on two disks")
+}
+
+func TestARecoveryThatOvertakesRepairLosesNothing(t *testing.T) {
+	nodes := newNodes(t, 3)
+	demoteSoon(nodes)
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	removed, absent, n := nodes[1].id(), nodes[2].id(), nodes[0]
+	nodes[2].stop()
+	for _, id := range n.Groups.List() {
+		n.awaitLearner(id, absent)
+	}
+	nodes[1].stop()
+	start(nodes[2])
+	n.Repair.Close() // it still answers calls
+	require.NoError(t, n.Members.Remove(removed))
+	stranded, _, err := nodes[2].Repair.FindStranded(t.Context())
+	require.NoError(t, err)
+	shard := stranded[len(stranded)-1]
+	_, err = nodes[2].Repair.Recover(t.Context(), shard)
+	members, readErr := n.Groups.Members(shard.Group)
+	require.NoError(t, errors.Join(err, readErr))
+	require.ElementsMatch(t, []peer.ID{n.id(), absent}, members.Voters)
+	require.False(t, group.SalvagedBetween(0, members.Index))
+}
+
+// fillingStacks is a disk on which, once it is full, the logs of stacks have no slack left.
+type fillingStacks struct {
+	disk.OS
+	isFull *atomic.Bool
+}
+
+type fillingFile struct {
+	disk.File
+	isFull *atomic.Bool
+}
+
+func (d fillingStacks) Open(path string) (disk.File, error) {
+	f, err := d.OS.Open(path)
+	if err != nil || !strings.Contains(path, "/app-") {
+		return f, err
+	}
+	return fillingFile{f, d.isFull}, nil
+}
+
+func (f fillingFile) WriteAt(data []byte, at int64) (int, error) {
+	if f.isFull.Load() {
+		return 0, unix.ENOSPC
+	}
+	return f.File.WriteAt(data, at)
+}
+
+func TestADemotedVoterStandsInForADiskThatHasFilled(t *testing.T) {
+	nodes := newNodes(t, 3)
+	demoteSoon(nodes)
+	full, isFull := nodes[1], new(atomic.Bool)
+	full.useSmallDisk()
+	full.cfg.FS = fillingStacks{isFull: isFull}
+	resize := func(size string) { require.NoError(t, unix.Mount("", full.cfg.Dir, "", unix.MS_REMOUNT, "size="+size)) }
+	resize("1g")
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	absent, id := nodes[2].id(), directory.GroupID(a.ID)
+	nodes[2].stop()
+	nodes[0].awaitLearner(id, absent)
+	nodes[0].write(a.ID, "on two disks")
+
+	resize("64m")
+	full.fillDisk()
+	isFull.Store(true)
+	eventually(t, func(c *assert.CollectT) { require.Less(c, nodes[0].DiskFree(full.id()), int64(1<<20)) })
+	start(nodes[2])
+	nodes[2].requireHas(a.ID, "on two disks")
+}
