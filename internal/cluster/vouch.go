@@ -33,6 +33,9 @@ func (c *Cluster) seekVouchers(ctx context.Context) {
 	_ = wait.On(ctx, done)
 }
 
+// StartedAfterReboot reports whether this node found no marks in its machine's memory.
+func (c *Cluster) StartedAfterReboot() bool { return c.marks.IsFirst() }
+
 func (c *Cluster) isUp(id peer.ID) bool {
 	n, listed := c.Members.Get(id)
 	return listed && n.Health == member.Up

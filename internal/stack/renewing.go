@@ -3,20 +3,47 @@ package stack
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/stack/epoch"
 	"tidewell/internal/stack/life"
 )
 
-// ExpectReboot makes every sleep here keep the cache's keys, until the node ends: beside the images, or by a clean stop.
-func (m *Manager) ExpectReboot(stop bool) {
-	m.keepsImages.Store(!stop)
-	m.rebooting.Store(true)
+// rebootExpectedFor bounds how long a node renews nothing for a reboot that has been forgotten.
+const rebootExpectedFor = 24 * time.Hour
+
+// reboot is one that is expected.
+type reboot struct {
+	keepsImages bool
+	until       time.Time
 }
 
-// ExpectsReboot reports whether ExpectReboot was called.
-func (m *Manager) ExpectsReboot() bool { return m.rebooting.Load() }
+// ExpectReboot makes every sleep here keep the cache's keys, for a day or until the node ends: beside the images, or by a clean stop.
+func (m *Manager) ExpectReboot(stop bool) {
+	m.reboot.Store(&reboot{keepsImages: !stop, until: time.Now().Add(rebootExpectedFor)})
+}
+
+// ForgetReboot undoes ExpectReboot.
+func (m *Manager) ForgetReboot() { m.reboot.Store(nil) }
+
+func (m *Manager) expectedReboot() (_ reboot, ok bool) {
+	if r := m.reboot.Load(); r != nil && time.Now().Before(r.until) {
+		return *r, true
+	}
+	return reboot{}, false
+}
+
+// ExpectsReboot reports whether ExpectReboot is in force.
+func (m *Manager) ExpectsReboot() bool {
+	_, ok := m.expectedReboot()
+	return ok
+}
+
+func (m *Manager) keepsImagesForReboot() bool {
+	r, _ := m.expectedReboot()
+	return r.keepsImages
+}
 
 // NoteSavedForReboot records that the seal of that epoch keeps the cache's keys.
 func (m *Manager) NoteSavedForReboot(id app.ID, epoch uint64) {

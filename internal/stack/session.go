@@ -173,7 +173,7 @@ func (t ties) DiskFree() int64                        { return t.s.manager.diskF
 func (t ties) OwnDiskFree() int64                     { return t.s.manager.ownDiskFree() }
 func (t ties) DiskIsFull() bool                       { return t.s.manager.Pace.DiskIsFull() }
 func (t ties) IsAlone() bool                          { return len(t.s.manager.otherReplicas(t.s.ID)) == 0 }
-func (t ties) KeepsImagesForReboot() bool             { return t.s.manager.keepsImages.Load() }
+func (t ties) KeepsImagesForReboot() bool             { return t.s.manager.keepsImagesForReboot() }
 func (t ties) ExpectsReboot() bool                    { return t.s.manager.ExpectsReboot() }
 func (t ties) End(cause error)                        { t.s.end(cause) }
 func (t ties) GiveUp(cause error)                     { t.s.giveUp(cause) }

@@ -91,7 +91,7 @@ func (s *session) takeTurn(ctx context.Context, turn life.TakeTurn) error {
 		}
 		context.AfterFunc(ctx, release)
 	}
-	if s.manager.keepsImages.Load() { // the save stops the cache under the frozen app
+	if s.manager.keepsImagesForReboot() { // the save stops the cache under the frozen app
 		s.resident.tell(life.Irrevocable{Epoch: s.number})
 	}
 	return err

@@ -12,7 +12,7 @@ The manual said to restart one node at a time while three metrics are zero. At 3
 |---|---|---|
 | Who drives? | The operator's process. The cluster only answers a question | A roll in the cluster needs a coordinator, and a way to run commands on machines |
 | Can a node be spared? | It asks each of its groups' voters, without loading the group. All must be whole, vouched for, and have what was committed half a second ago. Those outside the turn must be a quorum | The metrics, as above. To ask only for a quorum of the rest would let a roll go on with no redundancy at all |
-| Has it restarted? | Its process has another random name | The command's end: `reboot` returns before the node stops |
+| Has it restarted? | Its process has another random name, and is not stopping. [A reboot must be seen too](../bugs/fixed/roll-outruns-reboot.md) | The command's end: `reboot` returns before the node stops |
 | When is `prepare-reboot` right? | With `--reboot`, or once a turn has changed a machine's boot | Always: it wakes every sleeper on the node, for nothing in a plain restart |
 | How does it go on? | A file of the nodes that are done, named by the command, and forgotten after a day. A turn that did harm is not done | By versions or start times: a roll may change neither, and a crash changes the second. An old file would skip nodes silently, where a second restart is harmless |
 | Where do vitals travel? | `nodes` asks each node | Gossip, which would carry each change of free memory to 3,000 nodes |

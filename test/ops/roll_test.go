@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/front/client"
+	"tidewell/internal/store/group/marks"
 	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 	"tidewell/test/harness"
@@ -57,7 +58,12 @@ func TestARollOfRebootsKeepsEveryCacheAndGoesOnWhereItStopped(t *testing.T) {
 	c.Deploy("hello", harness.NodeApp(t, nil))
 	requireVisit(t, c, "hello", "", counters{1, 1, 1})
 	c.Sleep("hello")
-	downgrade := func(n *dev.Node) { harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "98.1.0\n"}) }
+	listed, err := client.New(c.Nodes[0].API, c.Token).Nodes(c.Context(), client.NodeQuery{})
+	require.NoError(t, err)
+	downgrade := func(n *dev.Node) {
+		harness.WriteFiles(t, systemOf(n), map[string]string{"kernel": "98.1.0\n"})
+		require.NoError(t, os.Remove(filepath.Join(marks.Dir, listed[slices.Index(c.Nodes, n)].ID)), "as a reboot does")
+	}
 
 	restarted, output, err := roll(t, c, downgrade, "--reboot")
 	require.Error(t, err)
@@ -69,6 +75,7 @@ func TestARollOfRebootsKeepsEveryCacheAndGoesOnWhereItStopped(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "the command failed for node2")
 	require.Equal(t, []string{"node0", "node1"}, restarted)
+	require.NotContains(t, output, "may still wait for a reboot")
 	require.Regexp(t, `node1 .* 98\.1\.0 +[0-9.]+GiB +[0-9.]+GiB +\w{8}\nnode2 .* 99\.1\.0 `, c.Tidewell("nodes"))
 
 	require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "refuse")))

@@ -72,6 +72,7 @@ func (a *API) serveCheckup(ctx context.Context, _ peer.ID, leaving []peer.ID) (c
 			c.Failing = append(c.Failing, id.Name())
 		}
 	}
+	c.AfterReboot, c.Stopping = a.Cluster.StartedAfterReboot(), a.orders.stopping.Load()
 	return c, ctx.Err()
 }
 

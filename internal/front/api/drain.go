@@ -14,7 +14,7 @@ import (
 	"tidewell/internal/stack/verb"
 )
 
-const prepareRebootCall = "api.prepare-reboot"
+const prepareRebootCall, forgetRebootCall = "api.prepare-reboot", "api.forget-reboot"
 
 // namedNode returns the healthiest node of that name, which may be a retired one.
 func (a *API) namedNode(r *http.Request) (member.Node, error) {
@@ -43,6 +43,10 @@ func (a *API) prepareReboot(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if r.Method == http.MethodDelete {
+		done, err := peer.Call[struct{}](r.Context(), a.peers, node.ID, forgetRebootCall, struct{}{})
+		return Answer(w, done, err)
+	}
 	return streamed(w, func(events *client.EventWriter) (client.End, error) {
 		saved, err := peer.Call[int](r.Context(), a.peers, node.ID, prepareRebootCall, rebootOrder{Stop: r.URL.Query().Has("stop")})
 		if err == nil {
@@ -54,6 +58,13 @@ func (a *API) prepareReboot(w http.ResponseWriter, r *http.Request) error {
 
 func (a *API) servePrepareReboot(ctx context.Context, _ peer.ID, order rebootOrder) (int, error) {
 	return verb.PrepareReboot(ctx, a.Stacks, order.Stop)
+}
+
+func (a *API) serveForgetReboot(context.Context, peer.ID, struct{}) (struct{}, error) {
+	if !a.orders.stopping.Load() { // else the reboot has come after all
+		a.Stacks.ForgetReboot()
+	}
+	return struct{}{}, nil
 }
 
 func (a *API) drain(w http.ResponseWriter, r *http.Request) error {

@@ -28,8 +28,8 @@ const (
 
 // orders counts the calls that a stop waits for.
 type orders struct {
-	underWay atomic.Int64
-	closed   atomic.Bool
+	underWay         atomic.Int64
+	stopping, closed atomic.Bool
 }
 
 // outlastingStop has FinishOrders wait for the call, unless it only reads or may never end.
@@ -51,6 +51,9 @@ func (a *API) outlastingStop(pattern string, handler Handler) Handler {
 		return handler(w, r)
 	}
 }
+
+// NoteStop has the node say in each checkup that it is stopping.
+func (a *API) NoteStop() { a.orders.stopping.Store(true) }
 
 // FinishOrders refuses orders from now on, and waits for those that have entered through this node.
 func (a *API) FinishOrders(ctx context.Context) {

@@ -42,8 +42,12 @@ type NodeCheckup struct {
 	Silence  string `json:"silence,omitempty"`
 	Replaced bool   `json:"replaced,omitempty"`
 	// Run changes with each start of the node, and Boot with each of its machine.
-	Run      string            `json:"run"`
-	Boot     string            `json:"boot"`
+	Run  string `json:"run"`
+	Boot string `json:"boot"`
+	// AfterReboot says that this run began without what the node keeps in its machine's memory, as in a new container too.
+	AfterReboot bool `json:"after_reboot,omitempty"`
+	// Stopping says that it has been told to stop.
+	Stopping bool              `json:"stopping,omitempty"`
 	Platform platform.Platform `json:"platform"`
 	// Obstacles counts the apps and shards that need it or lack a copy, and Obstacle describes one.
 	Obstacles int    `json:"obstacles"`

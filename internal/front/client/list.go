@@ -102,6 +102,12 @@ func (c *Client) StopForReboot(ctx context.Context, node string, out io.Writer) 
 	return err
 }
 
+// UndoPrepareReboot tells a node that no reboot is coming.
+func (c *Client) UndoPrepareReboot(ctx context.Context, node string) error {
+	_, err := call[struct{}](ctx, c, http.MethodDelete, "/nodes/"+url.PathEscape(node)+"/prepare-reboot", nil)
+	return err
+}
+
 // Undrain lets a drained node take replicas again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
 	_, err := call[struct{}](ctx, c, http.MethodDelete, "/nodes/"+url.PathEscape(node)+"/drain", nil)

@@ -26,10 +26,14 @@ func (v *drainVerb) Run(ctx context.Context, api *client.Client) error {
 
 type prepareRebootVerb struct {
 	Node string `arg:"" help:"The node's name."`
-	Stop bool   `help:"Stop the apps cleanly and keep no images, so that each boots."`
+	Stop bool   `xor:"undo" help:"Stop the apps cleanly and keep no images, so that each boots."`
+	Undo bool   `xor:"undo" help:"No reboot is coming: let the node renew its apps again."`
 }
 
 func (v *prepareRebootVerb) Run(ctx context.Context, api *client.Client) error {
+	if v.Undo {
+		return api.UndoPrepareReboot(ctx, v.Node)
+	}
 	prepare := api.PrepareReboot
 	if v.Stop {
 		prepare = api.StopForReboot

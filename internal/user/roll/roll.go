@@ -21,12 +21,13 @@ type Cluster interface {
 	Nodes(context.Context, client.NodeQuery) ([]client.Node, error)
 	Checkup(ctx context.Context, ids []string) (client.Checkup, error)
 	PrepareReboot(ctx context.Context, node string, out io.Writer) error
+	UndoPrepareReboot(ctx context.Context, node string) error
 }
 
 // Plan says which nodes go together. Its tags make it the verb's flags.
 type Plan struct {
 	Zones   bool          `help:"Take a whole zone at a time. That needs three zones or more."`
-	Reboot  bool          `help:"The command reboots the machine: run prepare-reboot first, and take its nodes together. Default: once a reboot has been seen."`
+	Reboot  bool          `help:"The command reboots the machine: run prepare-reboot first, take its nodes together, and wait for the reboot. Default: once a reboot has been seen."`
 	Zone    string        `help:"Only the nodes in this zone."`
 	Prefix  string        `help:"Only the nodes whose names start with this."`
 	Timeout time.Duration `default:"15m" help:"How long to wait for a node to return, and for redundancy."`
@@ -43,7 +44,7 @@ type Roll struct {
 
 	done []client.Node
 	// baseline is the cluster as this run first saw it. What was amiss then is no harm of its own.
-	baseline *client.Checkup
+	baseline *sight
 }
 
 // Run goes on until each node has had its turn, or something has come to harm.

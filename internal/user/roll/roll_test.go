@@ -26,6 +26,8 @@ type fleet struct {
 	dir string
 	// command is called as a node is told to restart.
 	command func(*member) error
+	// preparing is called as a node saves its apps.
+	preparing func()
 
 	mu      sync.Mutex
 	members []*member
@@ -88,7 +90,25 @@ func (f *fleet) Checkup(_ context.Context, ids []string) (c client.Checkup, _ er
 func (f *fleet) PrepareReboot(_ context.Context, id string, _ io.Writer) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.events = append(f.events, "+"+id)
+	if f.events = append(f.events, "+"+id); f.preparing != nil {
+		f.preparing()
+	}
+	return nil
+}
+
+func (f *fleet) UndoPrepareReboot(_ context.Context, id string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.events = append(f.events, "-"+id)
+	return nil
+}
+
+func (f *fleet) reboot(ordered *member) error {
+	for _, m := range f.members {
+		if m.Machine == ordered.Machine {
+			m.next.Boot += "+"
+		}
+	}
 	return nil
 }
 
@@ -180,12 +200,58 @@ func TestANodeThatIsDownIsLeftForLater(t *testing.T) {
 
 func TestRebootsArePreparedAndTakeAMachinesNodesTogether(t *testing.T) {
 	inFleet(t, func(f *fleet) {
-		f.command = func(m *member) error { m.next.Boot += "+"; return nil }
+		f.command = f.reboot
 		f.requireRoll(Plan{}, "n0 +n1 n1 +n2 n2 +n3 n3 +n4 n4 +n5 n5", "")
 		f.members[3].Machine = "n0"
 		events, err := f.roll(Plan{Reboot: true})
 		require.NoError(t, err)
 		require.Regexp(t, `^(\+n0 \+n3|\+n3 \+n0) n0 \+n1 n1 \+n2 n2 \+n4 n4 \+n5 n5$`, events)
+	})
+}
+
+func TestAppsThatFailOnANodeOfAnEarlierTurnStopTheRoll(t *testing.T) {
+	for turn, want := range map[string]string{"n2": "n0 n1 n2", "n5": all} {
+		inFleet(t, func(f *fleet) {
+			f.members[3].next.Failing = []string{"old"}
+			f.command = func(m *member) error {
+				if m.Name == turn {
+					f.members[0].next.Failing = []string{"shop"}
+				}
+				return nil
+			}
+			f.requireRoll(Plan{}, want, "apps have begun to fail: shop\n")
+		})
+	}
+}
+
+func TestARestartIsNotTakenForTheReboot(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.requireRoll(Plan{Reboot: true}, "+n0 n0 -n0", "has not rebooted n0")
+		f.command = func(m *member) error { m.next.AfterReboot = true; return nil }
+		f.requireRoll(Plan{Reboot: true}, "+n0 n0 +n1 n1 +n2 n2 +n3 n3 +n4 n4 +n5 n5", "")
+	})
+}
+
+func TestANodeThatIsStoppingIsNeitherBackNorAStandIn(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.command = func(m *member) error { m.next.Stopping = true; return nil }
+		f.requireRoll(Plan{}, "n0", "n0 is stopping")
+		f.members[0].next.Stopping, f.members[4].next.Stopping = false, true
+		f.requireRoll(Plan{}, "", "not touched, as after 1h0m0s, n4 is stopping")
+	})
+}
+
+func TestARollLooksAgainAfterItHasPreparedAReboot(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.preparing = func() { f.members[0].next.Obstacles = 1 }
+		f.requireRoll(Plan{Reboot: true}, "+n0 -n0", "not touched")
+	})
+}
+
+func TestARollWhoseCommandFailsLeavesNoNodeWaitingForAReboot(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.command = func(*member) error { return errors.New("no route") }
+		f.requireRoll(Plan{Reboot: true}, "+n0 n0 -n0", "no route")
 	})
 }
 

@@ -1,6 +1,6 @@
 # `tidelab chaos` ends a run if `roll` restarts a node while another is away, even if the two share no stack.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, in [the check of `fc8ec4ca`](../../runs/promises-at-fc8ec4ca.md). It showed once, with seed 14890, and ended the mixed faults after 19 of their 30 minutes.
 
@@ -17,4 +17,8 @@ The check in `internal/lab/chaos/local/rolls.go` forbids any turn while any node
 
 **Not known.** The record does not say where the directory's shards, the site and the rewound app were. If one had replicas on both nodes, the fault is `roll`'s.
 
-**A fix** would compare the two nodes' groups, and fail only if they share one. Until then, a run with drains and `roll` or `new-key` can end early.
+**Fix.** The check reads the named node's logs itself, and fails only if the absent node votes in one of them. So a run ends only for a fault of `roll`, and names the group.
+
+By the code that run had none. Each voter of each group on the node is asked anew in every checkup, shards included, and a paused node gives no answer. The second roll began after the pause. The run's folders are gone, so that cannot be confirmed.
+
+**Test.** `TestARollMayRestartOnlyANodeThatSharesNoGroupWithTheAbsentOne`.

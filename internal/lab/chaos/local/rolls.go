@@ -7,13 +7,18 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"tidewell/internal/front/client"
 	"tidewell/internal/lab/chaos"
 	"tidewell/internal/lab/chaos/history"
 	"tidewell/internal/lab/operator"
+	"tidewell/internal/peer"
+	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/wal"
 	"tidewell/internal/user/dev"
 	"tidewell/internal/wait"
 )
@@ -28,7 +33,7 @@ func (n *node) keyFile() string { return n.Dir + ".key" }
 // rollReboots reboots every machine by `tidewell roll`.
 func (s *strike) rollReboots() error {
 	return s.during(history.Reboot, "in a roll", s.nodes, func() error {
-		return s.roll(s.beforeReboot, "--reboot")
+		return s.roll((*node).findMarks, "--reboot") // the roll waits until it sees a reboot
 	})
 }
 
@@ -52,19 +57,27 @@ func (s *strike) changeKey() error {
 }
 
 // roll restarts every node, and does what change returns while that is off. In one turn the node is killed in its stop.
-// After another the roll is killed, and started again while a fault keeps a node away. It must wait for that to end.
+// After another the roll is killed, and started again while a fault keeps a node away. It must wait for that to end,
+// unless the next node shares no group with that one.
 func (s *strike) roll(change func(*node) (whileOff func() error), flags ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(len(s.nodes))*healPatience)
 	defer cancel()
 	s.second = nil
+	victimID, err := s.idOf(ctx, s.victim)
+	if err != nil {
+		return err
+	}
 	roll := operator.Roll{Binary: s.opts.Binary, Cluster: &s.dev, Via: s.others[0].Node, Dir: s.opts.Dir, Purpose: rand.Text(), Flags: flags}
 	turns, crashesAt, leavesAt := 0, s.random.IntN(len(s.nodes)), s.random.IntN(len(s.nodes))
 	var away atomic.Bool
 	healed := make(chan struct{})
 	restart := func(named *dev.Node) (err error) {
 		if away.Load() {
-			return fmt.Errorf("the roll has restarted %s while %s was away", named.Name, s.victim.Name)
-		} else if turns > leavesAt {
+			if err := checkVotesInNone(named.Dir, victimID); err != nil {
+				return fmt.Errorf("the roll has restarted %s while %s was away: %w", named.Name, s.victim.Name, err)
+			}
+		}
+		if turns > leavesAt {
 			<-healed // so that the record has one fault after the other
 		}
 		turn := *s
@@ -92,13 +105,35 @@ func (s *strike) roll(change func(*node) (whileOff func() error), flags ...strin
 		return nil
 	}
 	fault.ctx = ctx // or a run that ends would skip that
-	err := s.rejoin(chaos.Pick(s.random, []func(*strike) error{(*strike).killVictim, (*strike).pauseVictim, (*strike).partition})(&fault))
+	err = s.rejoin(chaos.Pick(s.random, []func(*strike) error{(*strike).killVictim, (*strike).pauseVictim, (*strike).partition})(&fault))
 	if close(healed); err != nil {
 		return err
 	}
 	err = <-rest
 	for runs := 1; runs < mostRollRuns && errors.As(err, new(*operator.Stopped)); runs++ {
 		err = roll.Run(ctx, restart)
+	}
+	return err
+}
+
+func (s *strike) idOf(ctx context.Context, n *node) (string, error) {
+	api := client.New(s.others[0].API, s.dev.Token)
+	defer api.Close()
+	listed, err := api.Nodes(ctx, client.NodeQuery{})
+	if at := slices.IndexFunc(listed, func(l client.Node) bool { return l.Name == n.Name && l.State != "down" }); at >= 0 {
+		return listed[at].ID, nil
+	}
+	return "", errors.Join(fmt.Errorf("%s is not listed as up", n.Name), err)
+}
+
+// checkVotesInNone fails if a log in a node's folder has the other node among its voters. It asks neither of them.
+func checkVotesInNone(dir, other string) error {
+	logs, err := filepath.Glob(filepath.Join(dir, "groups", "*", wal.FileName))
+	for _, path := range logs {
+		log, _ := wal.Read(disk.OS{}, filepath.Dir(path)) // one that is being written still gives its members
+		if slices.ContainsFunc(slices.Concat(log.Members.Voters, log.Members.Outgoing), func(id peer.ID) bool { return id.String() == other }) {
+			return fmt.Errorf("both hold %s", filepath.Base(filepath.Dir(path)))
+		}
 	}
 	return err
 }

@@ -39,6 +39,7 @@ type Table struct {
 	records map[[hashBytes]byte]record
 	file    *os.File // may be nil
 	size    int64
+	isFirst bool
 }
 
 // New returns a table that ends with the process.
@@ -58,9 +59,12 @@ func Open(dir, name string) (*Table, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	t := decode(content)
-	t.file = file
+	t.file, t.isFirst = file, len(content) == 0
 	return t, nil
 }
+
+// IsFirst reports whether Open found nothing of an earlier process.
+func (t *Table) IsFirst() bool { return t.isFirst }
 
 // Claim makes dir, and fails unless it is in memory and this user's alone.
 func Claim(dir string) error {
