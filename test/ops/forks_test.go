@@ -34,8 +34,11 @@ func restoreMarks(path string, old []byte) error { return os.WriteFile(path, old
 
 // rollBack leaves the row "forgotten" only on a node that is down.
 func rollBack(t *testing.T, c *harness.Cluster, alsoForgotten func(), treatMarks func(path string, old []byte) error) (rolledBack, knowing, unaware *dev.Node) {
-	earlier, _ := c.API(c.Live()).Status(c.Context(), "hello") // a test may have given it an owner
-	c.Deploy("hello", harness.NodeApp(t, nil), "--account="+earlier.Account)
+	var flags []string
+	if earlier, _ := c.API(c.Live()).Status(c.Context(), "hello"); earlier.Account != "" { // a test may have given it an owner
+		flags = []string{"--account", earlier.Account}
+	}
+	c.Deploy("hello", harness.NodeApp(t, nil), flags...)
 	c.SQL("hello", "CREATE TABLE notes AS SELECT 'base' AS v")
 	c.Sleep("hello")
 	rolledBack = c.Owner("hello")
