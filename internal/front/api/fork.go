@@ -18,9 +18,9 @@ import (
 	"tidewell/internal/front/token"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
-	"tidewell/internal/store/group"
 	"tidewell/internal/stack/ledger"
 	"tidewell/internal/stack/verb"
+	"tidewell/internal/store/group"
 )
 
 // maxForkDepth bounds the block files that one volume keeps on the disk.
