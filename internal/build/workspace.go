@@ -109,7 +109,7 @@ func (w *workspace) close() {
 		}
 		_ = w.root.Close()
 	}
-	go w.builder.bundles.Discard(w.scratch)
+	go w.builder.bundles.DiscardSlowly(w.scratch)
 }
 
 // keepCache keeps only what is lasting. All else of the build goes with its folder.
@@ -144,7 +144,7 @@ func (b *Builder) Sweep(isGone func(owner string) bool) {
 		}
 		if trash, err := b.bundles.Scratch(); err == nil {
 			_ = os.Rename(filepath.Join(b.caches, cache.Name()), filepath.Join(trash, "last")) // a build may have taken it
-			b.bundles.Discard(trash)
+			b.bundles.DiscardSlowly(trash)
 		}
 	}
 }

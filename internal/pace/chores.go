@@ -39,11 +39,16 @@ func (c *chores) start(r *request) {
 }
 
 func (d *disk) endChore(r *request, now time.Time) {
+	if r.class >= Flush {
+		d.ownWork.noteChore(r.bytes, now)
+	}
 	c := &d.chores
 	if c.inFlightCost -= int64(r.cost()); r.class >= Load {
 		c.backgroundBusy--
 		used := max(now.Sub(r.began), d.speed.timeFor(r.cost()), d.processors.delay(backgroundCPU*time.Duration(r.bytes)>>20))
-		c.rest(used, now)
+		if c.rest(used, now); r.class == Background && d.logsAreLate() {
+			c.restsUntil = later(c.restsUntil, now.Add(min(now.Sub(r.began), longestRest)))
+		}
 	}
 }
 

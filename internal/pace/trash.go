@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/store/statefile"
 )
 
 // Freeing a large file at once can stall the whole disk, which is told to discard all of it.
@@ -16,6 +18,8 @@ const (
 	freeStepBytes, restFactor = 4 << 20, 3
 	// The trash holds at most mostTrashFiles, and a part of the disk's free room.
 	mostTrashFiles, trashShare = 256, 8
+	// leastFreeToWait is twice the margin below which a disk is short for every app.
+	leastFreeToWait = 512 << 20
 )
 
 // trash holds deleted files open while they are freed step by step.
@@ -91,7 +95,7 @@ func roomForTrash(file *os.File) int64 {
 
 func (s *Scheduler) emptyTrash(next doomed) {
 	for t := &s.trash; next.File != nil; {
-		s.shrink(next.File)
+		s.shrink(next.File, func() bool { return t.heldBytes() <= roomForTrash(next.File) })
 		_ = next.Close()
 		t.mu.Lock()
 		if t.files, t.bytes, next = t.files[1:], t.bytes-next.bytes, (doomed{}); len(t.files) > 0 {
@@ -102,17 +106,61 @@ func (s *Scheduler) emptyTrash(next doomed) {
 }
 
 // shrink gives up once the disk needs the room.
-func (s *Scheduler) shrink(file *os.File) {
+func (s *Scheduler) shrink(file *os.File, mayWait func() bool) {
 	info, err := file.Stat()
 	if err != nil || !isOnlyOpener(file) {
 		return
 	}
-	for size := info.Size() - freeStepBytes; size > 0 && err == nil && s.trash.heldBytes() <= roomForTrash(file); size -= freeStepBytes {
-		done := s.turnOrGo(Background, pieceBytes)
-		began := time.Now()
+	for size := info.Size() - freeStepBytes; size > 0 && err == nil && mayWait(); size -= freeStepBytes {
 		err = file.Truncate(size)
-		done()
-		time.Sleep(min(restFactor*time.Since(began), time.Second))
+		s.restAfterFreeing()
+	}
+}
+
+// restAfterFreeing follows each freeStepBytes. The disk hears of them only with the next sync, and may hold up the one after.
+func (s *Scheduler) restAfterFreeing() {
+	done := s.turnOrGo(Background, pieceBytes)
+	began := time.Now()
+	if s.probe != nil {
+		_ = s.probe() // only its time is wanted
+	}
+	done()
+	s.disk.ownWork.noteChore(freeStepBytes, time.Now())
+	time.Sleep(min(restFactor*time.Since(began), time.Second))
+}
+
+// Empty deletes the files beneath dir step by step, for as long as the disk can wait for their room. It may leave some, and leaves all folders.
+func (s *Scheduler) Empty(dir string) {
+	if s == nil {
+		return
+	}
+	mayWait := func() bool { free, err := statefile.FreeBytes(dir); return err == nil && free > leastFreeToWait }
+	var freedBytes int64
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		var st unix.Stat_t
+		if err != nil || !entry.Type().IsRegular() || unix.Lstat(path, &st) != nil || st.Nlink > 1 {
+			return nil
+		}
+		s.remove(path, st.Blocks*512, mayWait)
+		if freedBytes += min(st.Blocks*512, freeStepBytes); freedBytes < freeStepBytes {
+			return nil
+		} else if freedBytes = 0; !mayWait() {
+			return fs.SkipAll
+		}
+		s.restAfterFreeing()
+		return nil
+	})
+}
+
+func (s *Scheduler) remove(path string, bytes int64, mayWait func() bool) {
+	if bytes <= freeStepBytes {
+		_ = os.Remove(path)
+	} else if file, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
+		defer file.Close()
+		var st unix.Stat_t
+		if os.Remove(path) == nil && unix.Fstat(int(file.Fd()), &st) == nil && st.Nlink == 0 {
+			s.shrink(file, mayWait)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package stack
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewell/internal/app"
@@ -37,6 +38,8 @@ func (m *Manager) declineIfBehind(id app.ID) error {
 func (m *Manager) declineUnlessCatchingUp(id app.ID, err error) error {
 	if errors.Is(err, ledger.ErrNoQuorum) && m.Groups.CatchingUp(directory.GroupID(id)) {
 		return Unavailable(err)
+	} else if errors.Is(err, ledger.ErrNoQuorum) && m.notesOn(id).awaitsQuorum {
+		return declined(fmt.Errorf("%w: %w", errWaiting, err))
 	}
 	return declined(err)
 }

@@ -64,7 +64,7 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 	case vouches(state, ask):
 		return nil, reply{}, ErrHealthy
 	}
-	if got, err := m.offerBeforeBoot(ctx, ask, state); refusalOf(err) == 0 {
+	if got, err := m.offerBeforeBoot(ctx, ask, state); !allowsBoot(err) {
 		if got.Newer != nil && got.Newer.Owner == m.self { // an epoch of its own is news to it, and the search will lead back here
 			if err := m.fitToLog(ask.ID); err != nil {
 				return nil, reply{}, declined(err)
@@ -109,7 +109,7 @@ func (m *Manager) runs(ask Ask) bool {
 	admits := s.resident.life.Admits(ask.Route)
 	s.resident.mu.Unlock()
 	instance := s.Running()
-	return admits && instance != nil && instance.Part(ask.Wake).State == app.Awake
+	return admits && !s.disk.still.holds() && instance != nil && instance.Part(ask.Wake).State == app.Awake
 }
 
 // awaitReadable fails if the disk hangs on the state of a sleeping stack. This node would

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/deadline"
 	"tidewell/internal/host"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
@@ -26,19 +27,53 @@ func (m *Manager) hasImagesFor(request relay) bool {
 	return err == nil && m.Keeper.HasImages(id, state.State)
 }
 
-// offerBeforeBoot precedes every claim, and returns a refusal if that is to go ahead. Whoever chose this node
+// offerBeforeBoot precedes every claim, and returns an error that allowsBoot if that is to go ahead. Whoever chose this node
 // may have missed the last seal, but a claim holds only on the revision that it names. So none spends images
-// that are not here, until their holders have had the offer. Another owner has had it first, and has it again if it was silent.
+// that are not here, until their holders have had the offer. Another owner has had it first, and has it again if it may be late.
 func (m *Manager) offerBeforeBoot(ctx context.Context, ask Ask, state ledger.State) (reply, error) {
 	got, err := m.offerToHolders(ctx, ask, state)
-	if refusalOf(err) == 0 || !ask.OwnerSilent || !m.lacksImages(ask.ID, state) || !slices.Contains(m.otherReplicas(ask.ID), state.Owner) {
+	ownerMayBeLate := ask.OwnerSilent || time.Since(m.startedAt) < home.StartSkew
+	if !allowsBoot(err) || !ownerMayBeLate || !m.lacksImages(ask.ID, state) || !slices.Contains(m.otherReplicas(ask.ID), state.Owner) {
 		return got, err
 	}
-	if got, err = m.askSoleHolder(ctx, ask, state); refusalOf(err) <= home.Silent {
+	if got, err = m.askSoleHolder(ctx, ask, state); !allowsBoot(err) || refusalOf(err) == home.Silent {
 		return got, err
 	}
 	ask.Offered = 0 // it may have passed the images on meanwhile
 	return m.offerToHolders(ctx, ask, state)
+}
+
+func allowsBoot(err error) bool { return refusalOf(err) != 0 && refusalOf(err) != home.Waiting }
+
+// excuseClaim has a claim count as waiting for a quorum, until this node is shown to be at fault:
+// it has the processors, a quorum of the others answers and can write, and yet the claim does not commit.
+func (s *session) excuseClaim() (claimed func(error)) {
+	const proofs, firstLook, starved = 6, deadline.Claim / 4, compareEvery / 2
+	m := s.manager
+	excuse := func(is bool) { m.note(s.ID, func(n *notes) { n.awaitsQuorum = is }) }
+	excuse(true)
+	stop := watchFrom(s.Context(), time.Now().Add(firstLook), func(ctx context.Context) {
+		for shown := 0; shown < proofs; {
+			if late := oversleep(ctx, compareEvery); ctx.Err() != nil {
+				return
+			} else if late < starved && m.othersCouldCommit(ctx, s.ID) {
+				shown++
+			}
+		}
+		excuse(false)
+	})
+	return func(err error) {
+		if stop(); !errors.Is(err, ledger.ErrNoQuorum) {
+			excuse(false)
+		}
+	}
+}
+
+func (m *Manager) othersCouldCommit(ctx context.Context, id app.ID) bool {
+	quick := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool {
+		return !m.anyBeats(ctx, []peer.ID{node}, diskQuestion{Probe: true}, deadline.Claim/4)
+	})
+	return len(quick) > len(m.Replicas(id))/2
 }
 
 func (m *Manager) lacksImages(id app.ID, state ledger.State) bool {

@@ -4,13 +4,14 @@ import "tidewell/internal/app"
 
 // notes are what a node keeps in mind about one stack, besides its life. To lose them costs only time.
 type notes struct {
-	offer     *offer
-	headStart *headStart
-	calls     *[]app.Call // replaced, never changed
-	outdated  *[]app.Part // see NoteOutdated
-	moving    bool        // see MoveTo
-	expected  bool        // it has had a head start in this sleep
-	prepared  uint64      // the epoch that was saved for a reboot
+	offer        *offer
+	headStart    *headStart
+	calls        *[]app.Call // replaced, never changed
+	outdated     *[]app.Part // see NoteOutdated
+	moving       bool        // see MoveTo
+	expected     bool        // it has had a head start in this sleep
+	awaitsQuorum bool        // its last claim is or was slow, and nothing shows that to be this node's fault
+	prepared     uint64      // the epoch that was saved for a reboot
 
 	noiseSleep noiseSleep
 }

@@ -19,8 +19,6 @@ const (
 	lossesInARow = 4
 	// Samples of a serving stack are counted, not timed, so that a node which was only paused gives nothing up.
 	sampleGap, lagPoll = 250 * time.Millisecond, 5 * time.Millisecond
-	// slowDiskMemory is how long the disk is known to be slow after a stack has left it.
-	slowDiskMemory = 30 * time.Second
 )
 
 var errOutpaced = errors.New("this node's disk is far slower than those of the other replicas")
@@ -100,6 +98,7 @@ type diskWatch struct {
 	history progress
 	probes  prober
 	rivals  rivals
+	still   standstill
 	bulk    bool        // the log has been behind by bulkBytes since it was last level
 	served  atomic.Bool // a pass is done since the last sample
 }
@@ -109,11 +108,12 @@ type diskWatch struct {
 // It returns once nothing has been slow for a while.
 func (s *session) watchDisk() {
 	m, id, log, history := s.manager, string(s.ID), s.Log(), &s.disk.history
+	defer s.disk.still.hold(false)
 	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.Context(), log.Progress); {
 		demand, pagedBefore := m.Pace.Demand(id), paged
 		now := home.Signs{
 			Stake: home.Serving, Lag: history.lag, Starved: history.starved, Stalled: max(demand.Stalled, s.Tenure().Machine().LongestRead(), s.blockedFor()),
-			Waiting: demand.Waiting, Refused: demand.Refused, KnownSlow: m.wasOutpacedLately(),
+			Waiting: demand.Waiting, Refused: demand.Refused, OwnWork: m.Pace.IsBusyWithBulk(),
 		}
 		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= bulkBytes)
 		now.Bulk = s.disk.bulk
@@ -129,7 +129,9 @@ func (s *session) watchDisk() {
 				now.Rival = s.disk.rivals.worstWith(best)
 			}
 		}
-		if !history.othersCommit() || best >= now.SlowerThan() {
+		isLast := best < now.SlowerThan()
+		s.disk.still.hold(isLast && history.othersCommit() && now.ShouldHold(history.stepAge) && !s.drafting.Load())
+		if !history.othersCommit() || !isLast {
 			if waited = max(waited-2*sampleGap, 0); waited == 0 {
 				return
 			}
@@ -138,7 +140,6 @@ func (s *session) watchDisk() {
 		waited = min(waited+sampleGap, home.Serving.Patience())
 		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() && !s.drafting.Load() { // which slows this disk, and leaves it with the images
 			m.Logger.Info("stack leaves this disk", "stack", s.ID, "signs", now)
-			m.outpacedAt.Store(new(time.Now()))
 			s.giveUp(errOutpaced)
 		}
 	}
@@ -156,11 +157,6 @@ func (s *session) faultTime() (sum time.Duration) {
 		}
 	}
 	return sum
-}
-
-func (m *Manager) wasOutpacedLately() bool {
-	at := m.outpacedAt.Load()
-	return at != nil && time.Since(*at) < slowDiskMemory
 }
 
 // progress follows a log, which all replicas write alike. It shows a write that hangs as well as a sync.

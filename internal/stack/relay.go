@@ -29,10 +29,13 @@ const (
 // Refusals cross the wire as these errors, which are matched by their text.
 var (
 	errDeclined = errors.New("this node cannot take the stack now")
-	errLeaving  = life.ErrAway // comes with errDeclined
+	errLeaving  = life.ErrAway                        // comes with errDeclined
+	errWaiting  = errors.New("it waits for a quorum") // likewise
 )
 
-var refusalErrors = [...]error{home.Silent: peer.ErrUnreachable, home.Declined: errDeclined, home.Leaving: declined(errLeaving)}
+var refusalErrors = [...]error{
+	home.Silent: peer.ErrUnreachable, home.Declined: errDeclined, home.Leaving: declined(errLeaving), home.Waiting: declined(errWaiting),
+}
 
 // refusalOf returns 0 unless err says that another node should be tried.
 func refusalOf(err error) home.Refusal {
@@ -41,6 +44,8 @@ func refusalOf(err error) home.Refusal {
 		return home.Silent
 	case !errors.Is(err, errDeclined) && !errors.Is(err, ErrUnknown):
 		return 0
+	case errors.Is(err, errWaiting):
+		return home.Waiting
 	case errors.Is(err, errLeaving):
 		return home.Leaving
 	}
@@ -146,6 +151,10 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 		cancel()
 	}
 	if request.NeedImages(m.self) && !m.Active(request.Ask.ID) && !m.hasImagesFor(request) {
+		state, _ := m.Peek(request.Ask.ID)
+		if newer := m.newerThan(request.Epoch, state.State); newer != nil { // the sender may wait for a quorum that is no more
+			return reply{Newer: newer}, nil
+		}
 		return reply{}, errDeclined
 	}
 	if !request.IsOffer() {

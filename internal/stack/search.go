@@ -37,13 +37,13 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 	facts := home.Facts{Want: want, Self: m.self, Owner: believed.Owner, Hearsay: believed.Epoch > state.Epoch, Sealed: !state.Open && state.Epoch == believed.Epoch}
 	facts.HasImages = facts.Sealed && believed.Owner != m.self && m.Keeper.HasImages(ask.ID, state)
 	var tried home.Tried
-	var declinedHere error
+	var refusal error
 	for {
 		facts.Replicas = m.Replicas(ask.ID) // anew each time: a save may hold the ask while a replica joins, and gets the images
 		move := home.Next(facts, tried)
 		switch move.Step {
 		case home.Refuse:
-			return reply{}, declinedHere
+			return reply{}, refusal
 		case home.AwaitQuorum: // a claim would wait for one too, and then take the stack from an owner that was well all along
 			if _, err = m.Confirmed(ctx, ask.ID); err == nil {
 				wait.For(ctx, probeAfter)
@@ -57,7 +57,7 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 			if behind, is := errors.AsType[*group.Behind](err); is {
 				facts.Ahead = behind.Node
 			}
-			declinedHere = err
+			refusal = err
 		default:
 			var silent bool
 			got, silent, err = m.askBeside(ctx, relay{Ask: ask, Epoch: believed.Epoch}, state, move)
@@ -66,7 +66,9 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 		if tried[move.Step] = refusalOf(err); tried[move.Step] == 0 {
 			return got, err
 		}
-		if tried[move.Step] == home.Leaving {
+		if tried[move.Step] == home.Waiting {
+			refusal = err
+		} else if tried[move.Step] == home.Leaving {
 			ask.HandedOver = true
 		} else if len(move.Rounds) > 0 && move.Rounds[0].NamesSeal {
 			ask.Offered = state.Revision

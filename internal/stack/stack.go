@@ -116,8 +116,7 @@ type Manager struct {
 	memoryWanted chan struct{} // tells watchMemory of a wake that did not fit
 	lastID       atomic.Uint64 // of visits and orders
 	closing      atomic.Bool
-	reboot       atomic.Pointer[reboot]    // see ExpectReboot
-	outpacedAt   atomic.Pointer[time.Time] // when a stack last left because this disk is slow
+	reboot       atomic.Pointer[reboot] // see ExpectReboot
 
 	mu        sync.Mutex
 	residents map[app.ID]*resident

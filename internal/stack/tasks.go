@@ -25,7 +25,9 @@ func (s *session) claim() error {
 	if standby := m.Keeper.StandbyOf(s.ID, s.Before); standby != 0 && len(s.Likely) > 0 {
 		defer m.onceClaimOutpaced(ctx, s.Began, standby, cancel)()
 	}
-	switch err := s.Claim(ctx, m.Groups, m.self); {
+	claimed := s.excuseClaim()
+	err := s.Claim(ctx, m.Groups, m.self)
+	switch claimed(err); {
 	case errors.Is(err, ledger.ErrOutdated):
 		return err
 	case err != nil:

@@ -18,6 +18,7 @@ const (
 	withdrawCall = "stack.withdraw"
 	// withdrawPatience bounds the wait for the other replicas to hear of it. One that does not would boot the stack.
 	withdrawPatience = 100 * time.Millisecond
+	withdrawTimeout  = 10 * time.Second
 )
 
 // withdrawal is a node's word that it will never act on some claims. One of them may commit all the
@@ -56,13 +57,18 @@ func (s *session) withdraw() {
 		Epoch: before.Epoch, Open: before.Open, Owner: before.Owner, Former: before.Former, Sealed: before.Sealed,
 	}
 	m.withdrawn.add(w)
-	ctx, cancel := context.WithTimeout(m.ctx, withdrawPatience)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, node := range m.otherReplicas(s.ID) {
-		calls.Go(func() { _, _ = peer.Call[struct{}](ctx, m.Peers, node, withdrawCall, w) })
-	}
-	calls.Wait()
+	heard, allHaveHeard := context.WithTimeout(m.ctx, withdrawPatience)
+	go func() { // on a starved node the calls take longer, and are needed all the more
+		defer allHaveHeard()
+		ctx, cancel := context.WithTimeout(m.ctx, withdrawTimeout)
+		defer cancel()
+		var calls sync.WaitGroup
+		for _, node := range m.otherReplicas(s.ID) {
+			calls.Go(func() { _, _ = peer.Call[struct{}](ctx, m.Peers, node, withdrawCall, w) })
+		}
+		calls.Wait()
+	}()
+	<-heard.Done()
 }
 
 func (m *Manager) serveWithdraw(_ context.Context, _ peer.ID, w withdrawal) (none struct{}, err error) {

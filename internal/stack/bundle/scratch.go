@@ -21,6 +21,12 @@ func (s *Store) Discard(dir string) {
 	}
 }
 
+// DiscardSlowly is Discard for one that nobody waits for. To free much at once can stall the disk.
+func (s *Store) DiscardSlowly(dir string) {
+	s.Pace.Empty(dir)
+	s.Discard(dir)
+}
+
 // removeFlat moves every folder up to the top before it empties it. os.RemoveAll needs a
 // descriptor for each level, and a build may nest more levels than the node has.
 func removeFlat(top string) (failures error) {

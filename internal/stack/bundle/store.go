@@ -305,6 +305,7 @@ func (s *Store) Collect(needs Needs, grace time.Duration) error {
 	if err := errors.Join(err, statefile.SyncDir(s.bundles)); err != nil {
 		return fmt.Errorf("collect releases: %w", err)
 	}
+	s.Pace.Empty(trash)
 	if err = os.RemoveAll(trash); removed {
 		s.poolIsTidy.Store(false)
 	}

@@ -80,7 +80,7 @@ const (
 	// AwaitQuorum means that nobody answers. That says more about this node than about the owner, whose
 	// stack must not be booted here. The search begins anew once there is a quorum.
 	AwaitQuorum
-	// Refuse ends the search with the refusal of ServeHere.
+	// Refuse ends the search with the refusal of ServeHere, or that of a replica which waits.
 	Refuse
 )
 
@@ -92,6 +92,8 @@ const (
 	Silent Refusal = iota + 1
 	Declined
 	Leaving // and has passed its images on meanwhile
+	// Waiting lacks only a quorum. A replica without the images would need the same quorum, and boot.
+	Waiting
 )
 
 // Tried holds the outcome of each step so far.
@@ -124,6 +126,8 @@ func Next(f Facts, tried Tried) Move {
 	wouldBoot := elsewhere && !f.HasImages
 	unwitnessed := tried[AskOwner] == Silent // on this node's word alone
 	switch {
+	case slices.Contains(tried[:], Waiting):
+		return f.amongHolders(tried)
 	case !tried.isPast(AskOwner) && elsewhere && (f.Hearsay || slices.Contains(f.Replicas, f.Owner)):
 		return f.askOwner()
 	case !tried.isPast(CatchUp) && tried[AskOwner] == Leaving:
@@ -144,6 +148,17 @@ func Next(f Facts, tried Tried) Move {
 		return Move{Step: FallBackHolder, Rounds: []Round{Holders(f.fallBacks())}}
 	case !tried.isPast(FallBackAny):
 		return Move{Step: FallBackAny, Rounds: []Round{inTurn(f.fallBacks(), Terms{})}}
+	}
+	return Move{Step: Refuse}
+}
+
+// amongHolders goes on with a search that only the images may end.
+func (f Facts) amongHolders(tried Tried) Move {
+	switch {
+	case !tried.isPast(ServeHere) && f.HasImages:
+		return Move{Step: ServeHere}
+	case !tried.isPast(FallBackHolder) && tried[AskHolders] == 0:
+		return Move{Step: FallBackHolder, Rounds: []Round{Holders(f.others())}}
 	}
 	return Move{Step: Refuse}
 }

@@ -81,3 +81,26 @@ func TestEverySearchEndsAndNeverAsksItself(t *testing.T) {
 		}
 	})
 }
+
+func TestNoReplicaWithoutImagesIsTriedOnceOneWaitsForAQuorum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := Facts{
+			Want: Want(rapid.IntRange(0, 2).Draw(t, "want")), Self: 2, Replicas: []peer.ID{1, 2, 3}, Owner: peer.ID(rapid.IntRange(0, 3).Draw(t, "owner")),
+			Sealed: rapid.Bool().Draw(t, "sealed"), HasImages: rapid.Bool().Draw(t, "images"),
+		}
+		refusals := map[Step]Refusal{}
+		for step := AskOwner; step < AwaitQuorum; step++ {
+			refusals[step] = rapid.SampledFrom([]Refusal{Silent, Declined, Leaving, Waiting}).Draw(t, "refusal")
+		}
+		moves, steps := walk(f, refusals)
+		require.True(t, slices.IsSorted(steps) && len(slices.Compact(slices.Clone(steps))) == len(steps), "%v", steps)
+		if first := slices.IndexFunc(steps, func(step Step) bool { return refusals[step] == Waiting }); first >= 0 {
+			for _, move := range moves[first+1:] {
+				require.True(t, move.Step != ServeHere || f.HasImages, "%v", steps)
+				for _, round := range move.Rounds {
+					require.True(t, round.NeedImages(3), "%v", steps)
+				}
+			}
+		}
+	})
+}

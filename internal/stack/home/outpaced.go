@@ -36,6 +36,8 @@ var bars = [...]struct {
 const (
 	// A stack that serves moves only for a crowd, or for a step that stands still. One slow migration is left to finish.
 	crowd, standstill = 16, time.Second
+	// New requests are not held for a shorter step than holdAfter.
+	holdAfter = standstill / 2
 	// A step of a bulk load takes seconds on a disk that works. bulkStandstill still leaves time for a boot.
 	bulkStandstill = 7 * time.Second
 	// Among swamped disks that are alike, a step has taken the home 9 s. One that is further behind than this hangs.
@@ -69,13 +71,13 @@ type Signs struct {
 	Pressure float64       // the share of the time in which the machine's threads have
 
 	// The rest is known only of a stack that serves.
-	Lag       time.Duration // of each commit here, behind the other replicas
-	Stalled   time.Duration // the age of the read that it waits for
-	Bulk      bool          // the commits that lag are large, as those of an import
-	Rival     time.Duration // the greatest delay that the best of the other disks has lately had
-	Waiting   int           // requests
-	Refused   bool          // more would wait, were they not turned away
-	KnownSlow bool          // another stack has just left this disk, so a crowd need not prove it again
+	Lag     time.Duration // of each commit here, behind the other replicas
+	Stalled time.Duration // the age of the read that it waits for
+	Bulk    bool          // the commits that lag are large, as those of an import
+	Rival   time.Duration // the greatest delay that the best of the other disks has lately had
+	Waiting int           // requests
+	Refused bool          // more would wait, were they not turned away
+	OwnWork bool          // the node's own bulk work keeps the disk busy
 }
 
 // SlowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
@@ -95,8 +97,8 @@ func (s Signs) SlowerThan() time.Duration {
 // ToBeat returns the delay that another replica must beat to get the stack now, or 0 if it stays.
 func (s Signs) ToBeat() time.Duration {
 	patience, crowded := bars[s.Stake].patience, s.Waiting >= crowd || s.Refused
-	if crowded && s.KnownSlow {
-		patience /= 4
+	if s.OwnWork && max(s.Lag, s.Stalled) < swampedStandstill {
+		return 0
 	}
 	// A home writes more than its followers, so under a bulk load it is the last of disks that are alike.
 	alike := s.Rival >= pace.SlowDisk && s.Lag-s.Rival < swampedStandstill
@@ -110,4 +112,12 @@ func (s Signs) ToBeat() time.Duration {
 		return 0
 	}
 	return s.SlowerThan()
+}
+
+// ShouldHold reports whether commits are so slow that the stack will move if they stay so, or if the step of that age never ends.
+func (s Signs) ShouldHold(stepAge time.Duration) bool {
+	if s.Waited = s.Stake.Patience(); stepAge >= holdAfter {
+		s.Lag = max(s.Lag, standstill)
+	}
+	return s.Lag >= holdAfter && s.ToBeat() > 0
 }

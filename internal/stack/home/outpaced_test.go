@@ -38,7 +38,8 @@ func TestAStackMovesOnlyWhenStayingCostsMore(t *testing.T) {
 		"nor is its slow paging":                   {Signs{Stake: Serving, Delay: 2000 * ms, Pressure: 0.5, Waited: time.Hour, Waiting: 16}, 0},
 		"unless a read hangs":                      {Signs{Stake: Serving, Stalled: 4000 * ms, Pressure: 1, Waited: 4000 * ms, Waiting: 1}, 1000 * ms},
 		"a stall of the node costs no images":      {Signs{Stake: Sealing, Delay: 1800 * ms, Starved: 600 * ms, Waited: time.Hour}, 0},
-		"the next crowd needs less proof":          {Signs{Stake: Serving, Delay: 400 * ms, Waited: 1000 * ms, Waiting: 16, KnownSlow: true}, 100 * ms},
+		"the node's own bulk work is no reason":    {Signs{Stake: Serving, Lag: 9000 * ms, Waited: 4000 * ms, Waiting: 16, OwnWork: true}, 0},
+		"but excuses no hang":                      {Signs{Stake: Serving, Lag: 10000 * ms, Waited: 4000 * ms, OwnWork: true}, anyDelay},
 	} {
 		require.Equal(t, c.toBeat, c.ToBeat(), name)
 	}

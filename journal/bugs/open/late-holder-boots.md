@@ -18,6 +18,7 @@ In the one that was traced, the home had claimed on an old state, revision 84 of
 `askSoleHolder` asked again only after silence, so that one refusal let another replica boot the stack.
 
 Within the same 5 s it now also asks again after a refusal as stuck. And a claim on an old state has spent no images, so its end is waited for 3.2 s, not 1 s. If the disk really hangs just then, the boot can begin as late as 8.2 s after the start.
-Both are shown only in simulation. The other two boots were not traced, and a home that declines without having been silent first is still asked only once.
+Both are shown only in simulation. The other two boots were not traced.
+In those 5 s a home is now asked again even if it was never silent. And one whose claim [only waits for a quorum](../fixed/starved-storm-boots-sleepers.md), as is likely while busy nodes start, is never passed over.
 
 **Tests.** `TestReplicasThatHaveJustStartedWaitForTheOnlyHolder`, `TestTheOnlyHolderIsAskedAgainIfItIsStuckAsItStarts` and `TestAnOutdatedClaimIsGivenTimeToEnd`. `cluster/late_home.py` in `test/known` is expected to fail, now and then. It is a shorter form of the tester's, and did not show the bug in its one run so far.

@@ -9,8 +9,25 @@ A build is [measured at intervals](../fixed/build-not-measured.md), which misses
 
 **Fixed.** [Uploads were counted](../fixed/releases-fill-disk.md) in memory, so a restart gave a token new room, and refused the deploy of what it had just sent. Each now leaves an empty file.
 
-**Left, and not attempted in code.** PostgreSQL already checkpoints at a quarter of the limit. Refusing its WAL would stop it, and its recovery writes WAL too. A build needs a volume of its own.
+**Left.** PostgreSQL already checkpoints at a quarter of the limit. Refusing its WAL would stop it, and its recovery writes WAL too. A build needs a volume of its own.
 
 **Test.** `TestTheOverdraftOfTheWALHasABound` is expected to fail. It shows only the rule for the WAL; builds have none. `TestARestartForgetsNoUploadOfALimitedToken` covers the fixed part.
 
 **It is a quota's slack, and no wrong answer.** A build's deleted files have no bound, so builds should get a volume.
+
+## An attempt at the WAL and the catalogs
+
+One node ran an app with `--disk 128M` and 44 MiB of data. Each row is one run on four busy cores, and shows the volume's peak.
+
+| Load | Before | With the change |
+|---|---|---|
+| One session writes 1 GB of WAL | 89 MiB in 8 s | 83 MiB in 8 s |
+| Eight sessions do | 243 MiB in 21 s | 247 MiB in 118 s |
+| One session, in records of 200 MB | 242 MiB in 24 s | 433 MiB, and not done in 120 s |
+| Functions with large bodies | 405 MiB | 200 MiB |
+
+**Failed: slowing the WAL.** Past the limit, each write to it slept for longer the further past the volume was, down to 8 MiB a second. The hope was that checkpoints would catch up.
+But a checkpoint waits for the same WAL, so it slows by as much, and the peak stays or grows. The change was dropped. The excess goes at the next checkpoint, and a tenant cannot hold it with a replication slot, which its role may not make.
+
+**Fixed in part: the catalogs.** One that has grown by 512 KiB on a full volume now stops at 48 MiB past the limit, and not 256. A tenant who wakes the database again and again can still creep up to the old bound, by 512 KiB a file each time.
+A lower bound would let `TRUNCATE` work after such a load, where only `DROP` does now. But a large truncation needs the catalogs to outlast its own 32 MiB. The test is `TestACatalogThatKeepsGrowingStopsEarly`.

@@ -1,0 +1,54 @@
+package pace
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyChoresThatGetAlongKeepTheDiskBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Options{Pressure: func() float64 { return 0 }})
+		write := func(each time.Duration) {
+			for range 40 {
+				done, err := s.IO(t.Context(), Background, "other", 1<<20)
+				require.NoError(t, err)
+				time.Sleep(each)
+				done()
+			}
+		}
+		write(time.Second)
+		require.False(t, s.IsBusyWithBulk(), "the disk crawls")
+		write(10 * time.Millisecond)
+		require.True(t, s.IsBusyWithBulk())
+		time.Sleep(busyMemory)
+		require.False(t, s.IsBusyWithBulk())
+	})
+}
+
+func TestEmptyingRestsBetweenStepsAndSparesOtherNames(t *testing.T) {
+	dir, elsewhere, rests := t.TempDir(), t.TempDir(), 0
+	s := New(Options{Probe: func() error { rests++; return nil }})
+	content := make([]byte, 3*freeStepBytes)
+	for _, path := range []string{dir + "/large", elsewhere + "/linked", elsewhere + "/target"} {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	for i := range 8 {
+		require.NoError(t, os.WriteFile(fmt.Sprint(dir, "/small", i), content[:freeStepBytes/4], 0o600))
+	}
+	require.NoError(t, errors.Join(os.Link(elsewhere+"/linked", dir+"/hard"), os.Symlink(elsewhere+"/target", dir+"/soft")))
+	s.Empty(dir)
+	require.Equal(t, 5, rests)
+	require.True(t, s.IsBusyWithBulk())
+	require.NoFileExists(t, dir+"/large")
+	for _, name := range []string{"/linked", "/target"} {
+		kept, err := os.ReadFile(elsewhere + name)
+		require.NoError(t, err)
+		require.Len(t, kept, len(content))
+	}
+}
