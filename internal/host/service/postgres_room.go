@@ -27,7 +27,8 @@ const (
 	emptyIndexBytes, emptyIndexOverdraft = 128 << 10, 20 << 20
 	pageBytes, onePageOverdraft          = 8 << 10, 32 << 20
 
-	catalogOverdraft = 256 << 20
+	// A catalog that keeps growing holds the tenant's definitions. It stops early, which leaves the rest to the others.
+	swellingCatalogOverdraft, catalogOverdraft = 48 << 20, 256 << 20
 	// The server cannot go on without its records of transactions.
 	serverOverdraft = 1 << 30
 )
@@ -60,7 +61,12 @@ func PostgresOverdraft(file string, sizeBytes, grownBytes uint64, beside func(na
 		return smallFileOverdraft(sizeBytes)
 	case relation == nil || folder != "base" && folder != "global":
 		return serverOverdraft
-	case folder == "global" || relation[2] != "" || isCatalog(relation[1], beside):
+	case relation[2] != "":
+		return catalogOverdraft
+	case folder == "global" || isCatalog(relation[1], beside):
+		if grownBytes > growthBytes {
+			return swellingCatalogOverdraft
+		}
 		return catalogOverdraft
 	case grownBytes <= growthBytes:
 		return max(growthOverdraft, smallFileOverdraft(sizeBytes))

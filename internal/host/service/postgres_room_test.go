@@ -39,3 +39,9 @@ func TestOnlyTheTenantsDataStopsAtTheLimit(t *testing.T) {
 		assert.EqualValues(t, math.MaxInt64, overdraftOf("pg_wal/"+name, 16<<20, 16<<20), name)
 	}
 }
+
+func TestACatalogThatKeepsGrowingStopsEarly(t *testing.T) {
+	swelling := overdraftOf("base/5/1255", 100<<20, 1<<20)
+	assert.LessOrEqual(t, swelling, int64(48<<20))
+	assert.Less(t, swelling, overdraftOf("base/5/1259", 100<<20, 8<<10), "a catalog that gains a page")
+}
