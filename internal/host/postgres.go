@@ -39,6 +39,7 @@ func (d *postgresPart) boot(ctx context.Context, s *start) (*process, error) {
 	d.in.mu.Lock()
 	program := d.program(0)
 	d.in.mu.Unlock()
+	program.Service = program.WithNewMajor(d.in.host.majorForNew(ctx, d.in.spec.ID))
 	s.forgetImage()
 	proc, err := d.in.newProcess(program, nil)
 	if err != nil {

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 	"unique"
@@ -21,8 +22,23 @@ const fetchPatience = 20 * time.Second
 // Kept returns the node's copies of the files that its images map.
 func (h *Host) Kept() *kept.Store { return h.kept }
 
-// PostgresMajors lists the versions of PostgreSQL that are installed now.
-func (h *Host) PostgresMajors() []string { return h.opts.Programs.PostgresMajors() }
+// PostgresMajors returns the versions of PostgreSQL that a boot could run now.
+func (h *Host) PostgresMajors() app.Majors { return app.MajorsOf(h.PostgresVersions()...) }
+
+// PostgresVersions lists them. It starts no program.
+func (h *Host) PostgresVersions() []int {
+	return slices.Compact(slices.Sorted(slices.Values(append(service.DebianMajors(), h.postgresMajor))))
+}
+
+// majorForNew returns the version that a stack's database gets if it has none yet: the chosen one, once the other nodes have it too.
+func (h *Host) majorForNew(ctx context.Context, id app.ID) int {
+	if own := h.PostgresMajors(); h.opts.CommonMajors != nil && own != app.MajorsOf(h.postgresMajor) {
+		if common := h.opts.CommonMajors(ctx, id, own); common != 0 {
+			return common.Nearest(h.postgresMajor)
+		}
+	}
+	return h.postgresMajor
+}
 
 // keeping says where a program's files are kept. A container image brings its own.
 func (h *Host) keeping(p program) capture.Keeping {

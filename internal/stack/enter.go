@@ -74,6 +74,8 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 	}
 	if err := m.declineIfBehind(ask.ID); err != nil {
 		return nil, reply{}, err
+	} else if err := m.declineWithoutPostgres(ctx, ask.ID); err != nil {
+		return nil, reply{}, err
 	}
 	if ask.Wake == "" {
 		return &state, reply{}, nil

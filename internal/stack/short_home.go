@@ -77,7 +77,9 @@ func (m *Manager) RoomierHome(ctx context.Context, id app.ID) peer.ID {
 		!room.IsShort(state.HeldBytes(), free) || !m.IsOutvoted(id, m.self) {
 		return 0
 	}
-	roomy := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool { return room.IsShort(state.HeldBytes(), m.freeIfUp(node)) })
+	roomy := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool {
+		return room.IsShort(state.HeldBytes(), m.freeIfUp(node)) || m.lacksPostgres(id, node)
+	})
 	if len(roomy) == 0 || !m.othersKeepUp(ctx, id) {
 		return 0
 	}

@@ -76,6 +76,8 @@ type Options struct {
 	IsDown func(peer.ID) bool
 	// LevelOf, if set, returns a node's format level.
 	LevelOf func(peer.ID) format.Level
+	// MajorsOf, if set with IsDown, returns the versions of PostgreSQL that a node has announced.
+	MajorsOf func(peer.ID) app.Majors
 	// Cramped, if set, reports whether a node is short of room.
 	Cramped func(peer.ID) bool
 	// ArchiveBases, if set, returns the points that a stack's uploads build on, and whether there is an archive.
@@ -137,7 +139,7 @@ func New(opts Options) *Manager {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{
 		Peers: m.Peers, Groups: m.Groups, Images: m.Runner, Copies: m.Standby, Logger: m.Logger, NoStandby: m.NoStandby, Platform: m.Platform,
-		RedisLoads: m.RedisLoads, Cramped: m.Cramped, DiskFree: m.DiskFree,
+		RedisLoads: m.RedisLoads, LacksPostgres: m.lacksPostgres, Cramped: m.Cramped, DiskFree: m.DiskFree,
 		Peek: m.Peek, OtherReplicas: m.otherReplicas, HasLeft: m.hasLeft, IfAtRest: m.ifAtRest,
 	})
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })

@@ -24,7 +24,7 @@ None but the chosen one was built, so the verdicts come from reading.
 - **No silent change.** A restore names what it skips, and goes on. An upgrade refuses, unless it is given `--accept-changes`. It also [compares definitions and rows](../bugs/fixed/upgrade-changes-values.md), since a load says nothing of what it computes anew, and [carries transaction numbers on](../bugs/fixed/upgrade-repeats-transaction-numbers.md).
 - **The new version's `pg_dump`.** The old one does not quote a column named `system_user`, which version 16 reserves.
 - **`ANALYZE`,** so that the first queries have statistics.
-- **Each replica is asked** whether it has the version, at the start and before the commit. Asking all nodes would be 3,000 calls for each of 400,000 apps. So a later repair can still choose a node that lacks it. The stack then fails there with the package's name, and loses nothing.
+- **Each replica is asked** whether it has the version, at the start and before the commit. Asking all nodes would be 3,000 calls for each of 400,000 apps. Later moves [go by what each node announces](../bugs/fixed/app-placed-without-its-postgres.md).
 
 ## No write may come between the dump and the commit
 

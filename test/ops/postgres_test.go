@@ -3,6 +3,7 @@ package ops
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,4 +74,26 @@ func TestNodeThatDiesDuringARestoreLosesNothing(t *testing.T) {
 	require.Equal(t, "latest", c.SQL("hello", "TABLE notes"))
 	c.Tidewell("restore", "hello", backup, "--yes")
 	require.Equal(t, "saved", c.SQL("hello", "TABLE notes"))
+}
+
+func TestADatabaseGetsAVersionThatAllHaveAndRunsOnlyWhereThatIs(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	first := c.Nodes[0]
+	first.Argv = append(first.Argv, "--postgres-bin", laterPostgres(t))
+	c.Restart(first)
+	c.Deploy("hello", harness.NodeApp(t, nil), "--node", first.Name)
+	c.SQL("hello", "CREATE TABLE notes AS SELECT 'kept' AS note")
+	require.Equal(t, first, c.Owner("hello"))
+
+	first.Kill()
+	first.Argv = append([]string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs none /usr/lib/postgresql && exec "$@"`, "-"}, first.Argv...)
+	c.Restart(first)
+	require.Equal(t, "kept", c.SQL("hello", "SELECT note FROM notes"))
+	require.NotEqual(t, first, c.Owner("hello"))
+	c.Eventually("a move is refused for the version", func() bool {
+		output, err := c.Command("move", "hello", first.Name).CombinedOutput()
+		require.Error(t, err)
+		return strings.Contains(string(output), "install postgresql-")
+	})
 }

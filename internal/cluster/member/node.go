@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
@@ -31,8 +32,10 @@ type Node struct {
 	// Slow says that its neighbours' probes take far longer with it than with each other.
 	Slow bool `cbor:"17,keyasint,omitempty"`
 	// Short says that its disk is short for its largest volume.
-	Short  bool   `cbor:"18,keyasint,omitempty"`
-	Health Health `cbor:"-"`
+	Short bool `cbor:"18,keyasint,omitempty"`
+	// Postgres has the major versions that it can run. An earlier release names none.
+	Postgres app.Majors `cbor:"72,keyasint,omitempty"`
+	Health   Health     `cbor:"-"`
 }
 
 // Platform returns its kernel and processor.
@@ -146,6 +149,16 @@ func (l *List) judgeDisk() {
 	if short != l.self.Short {
 		l.self.Short = short
 		l.cfg.Logger.Warn("the room on this node's disk has changed", "short", short)
+	}
+}
+
+// notePostgres sets Postgres in this node's record, for the next announcement.
+func (l *List) notePostgres() {
+	if l.cfg.Postgres != nil {
+		majors := l.cfg.Postgres()
+		l.announceMu.Lock()
+		defer l.announceMu.Unlock()
+		l.self.Postgres = majors
 	}
 }
 

@@ -102,6 +102,7 @@ func (l *List) probeLoop() {
 		case lastRound = <-timer.C:
 			l.judgeSpeed()
 			l.judgeDisk()
+			l.notePostgres()
 			l.announce()
 			timer.Reset(p.round())
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/cluster/gossip"
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
@@ -132,6 +133,9 @@ func (v *view) Get(id peer.ID) (Node, bool) {
 
 // PlatformOf returns a node's platform, or zero if that is not known.
 func (v *view) PlatformOf(id peer.ID) platform.Platform { return v.firstHand(id).Platform() }
+
+// MajorsOf returns the versions of PostgreSQL that a node has announced.
+func (v *view) MajorsOf(id peer.ID) app.Majors { return v.firstHand(id).Postgres }
 
 // LevelOf returns the format level that a node has announced, or the oldest.
 func (v *view) LevelOf(id peer.ID) format.Level { return max(v.firstHand(id).Level, format.Oldest) }

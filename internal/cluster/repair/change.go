@@ -56,6 +56,12 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	if j.outlive {
 		return r.outlive(ctx, id)
 	}
+	if fresh, known := r.Members.Get(j.Fresh); known && !j.anyFit && !slices.Contains(members.Voters, j.Fresh) {
+		// A volume that cannot be read here must not keep another replica's from being copied.
+		if err := r.checkFit(ctx, id, fresh); errors.As(err, new(misfit)) {
+			return err
+		}
+	}
 	if _, isStack := directory.StackOf(id); isStack && !r.Members.Self().Draining && !j.isUrgent {
 		r.makeWay(ctx, id, j.Fresh)
 	}

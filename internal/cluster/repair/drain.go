@@ -115,7 +115,12 @@ func (r *Repairer) Undrain(ctx context.Context, id peer.ID) error {
 	return err
 }
 
-func (r *Repairer) servePoll(_ context.Context, _ peer.ID, ticket uint64) (drainProgress, error) {
+func (r *Repairer) servePoll(ctx context.Context, _ peer.ID, ticket uint64) (drainProgress, error) {
+	if ticket == 0 && !r.Members.Self().Draining {
+		if err := r.checkPlaces(ctx); err != nil {
+			return drainProgress{}, err
+		}
+	}
 	r.drain.Lock()
 	defer r.drain.Unlock()
 	var err error

@@ -65,7 +65,7 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		}
 		return leave("drain", successor.ID), 0
 	}
-	if stack, _ := directory.StackOf(id); ok && gain > 0 {
+	if stack, _ := directory.StackOf(id); ok && gain > 0 && n.needs.lackedBy(successor) == "" {
 		return s.planSeparating(stack, v, leave("separate failure domains", successor.ID))
 	}
 	return job{}, 0
@@ -80,7 +80,7 @@ func (s *survey) betterButAway(n *note, v voters, successor member.Node) (_ memb
 		if c.Health != member.Up {
 			isAway = !s.Members.Lost(c.ID, s.After)
 		}
-		if isAway && !c.Draining && !v.mayHaveOutgrown(c.Node) && !slices.Contains(placement.IDs(v.kept), c.ID) &&
+		if isAway && !c.Draining && !v.mayHaveOutgrown(c.Node) && n.needs.lackedBy(c.Node) == "" && !slices.Contains(placement.IDs(v.kept), c.ID) &&
 			placement.Overlap(others, c.Node) < placement.Overlap(others, successor) {
 			return c.Node, true
 		}
@@ -105,7 +105,7 @@ func (s *survey) planEvening(id group.ID, n *note, v voters) job {
 	others := without(v.kept, s.self)
 	mayCross := sync.OnceValue(func() bool { return len(others) == 2 && s.mayCrossPlatforms(stack, others) })
 	to, relief := placement.Shed(s.own, s.lighter, s.WeightOf(stack), func(c member.Node) bool {
-		return !slices.Contains(placement.IDs(others), c.ID) && placement.Overlap(others, c) <= placement.Overlap(others, s.node) && time.Now().After(n.passedOver[c.ID]) &&
+		return !slices.Contains(placement.IDs(others), c.ID) && placement.Overlap(others, c) <= placement.Overlap(others, s.node) && time.Now().After(n.passedOver[c.ID]) && n.needs.lackedBy(c) == "" &&
 			(c.ID != n.declinedBy || time.Since(n.declinedAt) > s.ticks(passOverTicks)) && (c.RunsImagesOf(s.node) || mayCross())
 	})
 	if relief == 0 {

@@ -84,6 +84,8 @@ type Hooks struct {
 	MakeWay func(ctx context.Context, stack string)
 	// AwaitCopy returns when this node's machine has a turn for one more copy, in either direction.
 	AwaitCopy func(ctx context.Context, bytes int64)
+	// Needs returns what a node must have to run the stack. It may leave out what this one has for certain.
+	Needs func(ctx context.Context, id app.ID, node member.Node) (Needs, error)
 	// Supply has a node store what a replica needs besides its log and its machine. It is called
 	// before that node votes, and again before this one leaves. After an error no member is dropped.
 	Supply func(ctx context.Context, id app.ID, to peer.ID) error
@@ -170,6 +172,7 @@ type note struct {
 	unanswered  peer.ID               // the node whose silence was the last refusal
 	awaited     peer.ID               // the node that a drain waits for, rather than crowd a failure domain
 	demoted     peer.ID               // the last learner that had a seat while it was away
+	needs       Needs                 // as of the last misfit
 	passedOver  map[peer.ID]time.Time // nodes that could not take a replica, and until when
 }
 
@@ -330,6 +333,9 @@ func (r *Repairer) finish(o outcome) {
 		}
 		n.notBefore = time.Now().Add(r.ticks(standInTicks))
 		return
+	}
+	if m, is := errors.AsType[misfit](o.err); is {
+		n.needs = m.Needs
 	}
 	n.failures, n.lastFailure = n.failures+1, o.err
 	r.noteRefusal(n, o)

@@ -81,7 +81,7 @@ func (s *survey) roomierPlace(id group.ID, n *note, members group.Members, v vot
 	ample := slices.DeleteFunc(slices.Clone(s.roomy), func(c member.Neighbour) bool { return room.IsTight(data, c.FreeBytes-bytes) })
 	candidates := s.learnersFirst(n, members, placement.ByLoad(ample))
 	candidates = slices.DeleteFunc(candidates, func(c member.Node) bool {
-		return time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c) || c.Short
+		return time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c) || n.needs.lackedBy(c) != "" || c.Short
 	})
 	successor, gain, ok := v.successor(s.node, candidates)
 	if !ok || gain < 0 && !room.IsShort(0, free) {
@@ -107,13 +107,13 @@ func (r *Repairer) noteRefusal(n *note, o outcome) {
 	n.passedOver[o.job.Fresh] = time.Now().Add(max(r.ticks(passOverTicks), passOverFactor*o.took))
 }
 
-// willing drops the candidates that are being passed over or may be too old, unless they vote already or there are no others.
+// willing drops the candidates that are being passed over, may be too old or could not run the stack, unless they vote already or there are no others.
 func (n *note) willing(v voters, candidates []member.Node) []member.Node {
 	votes := func(c member.Node) bool {
 		return slices.ContainsFunc(v.kept, func(k member.Node) bool { return k.ID == c.ID })
 	}
 	rest := slices.DeleteFunc(slices.Clone(candidates), func(c member.Node) bool {
-		return (time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c)) && !votes(c)
+		return (time.Now().Before(n.passedOver[c.ID]) || v.mayHaveOutgrown(c) || n.needs.lackedBy(c) != "") && !votes(c)
 	})
 	if _, ok := recruit(nil, v.kept, rest); !ok {
 		return candidates

@@ -88,7 +88,7 @@ func explain(err error) *client.Error {
 		return failure(http.StatusBadRequest, "%v", err)
 	case is(bundle.ErrNoRoom):
 		return failure(http.StatusInsufficientStorage, "%v; deploy fewer files, or ask the operator for room", err)
-	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, standby.ErrImagesStay, standby.ErrEarlierRedis, stack.ErrKeysLost, directory.ErrConflict, repair.ErrTooFewNodes, repair.ErrUndone):
+	case is(stack.ErrDeploying, stack.ErrNoRelease, stack.ErrSleepCancelled, standby.ErrImagesStay, standby.ErrEarlierRedis, stack.ErrKeysLost, directory.ErrConflict, stack.ErrLacksPostgres, repair.ErrNoPlace, repair.ErrTooFewNodes, repair.ErrUndone):
 		return failure(http.StatusConflict, "%v", err)
 	case is(repair.ErrUnaccounted):
 		return failure(http.StatusConflict, "%v; start them, or give them up with `tidewell remove`", err)

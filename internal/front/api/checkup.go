@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -37,12 +38,29 @@ func kernelSays(name string) string {
 }
 
 func (a *API) serveVitals(context.Context, peer.ID, struct{}) (client.Vitals, error) {
+	var majors []string
+	for _, major := range a.Host.PostgresVersions() {
+		majors = append(majors, strconv.Itoa(major))
+	}
 	v := client.Vitals{
-		Version: format.Release(), Kernel: kernelSays("osrelease"), Postgres: strings.Join(a.Host.PostgresMajors(), ","),
+		Version: format.Release(), Kernel: kernelSays("osrelease"), Postgres: strings.Join(majors, ","),
 		FreeDiskBytes: a.Cluster.DiskFree(a.peers.Self()), FreeMemoryBytes: a.Stacks.Pace.FreeMemoryBytes(),
 	}
 	v.Key, v.NextKey = a.peers.Fingerprints()
 	return v, nil
+}
+
+// PostgresOn asks a node for its versions of PostgreSQL.
+func PostgresOn(ctx context.Context, peers *peer.Transport, node peer.ID) (has app.Majors, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, vitalsTimeout)
+	defer cancel()
+	vitals, err := peer.Call[client.Vitals](ctx, peers, node, vitalsCall, struct{}{})
+	for text := range strings.SplitSeq(vitals.Postgres, ",") {
+		if major, err := strconv.Atoi(text); err == nil {
+			has |= app.MajorsOf(major)
+		}
+	}
+	return has, err
 }
 
 // addVitals leaves out those of a node that is down or slow.

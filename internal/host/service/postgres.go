@@ -68,6 +68,12 @@ func (p Programs) Postgres(diskBytes int64, mayBeRestoring bool) Service {
 	return s
 }
 
+// WithNewMajor has the first boot of a database make it in that version.
+func (s Service) WithNewMajor(major int) Service {
+	s.Env = append(slices.Clip(s.Env), "NEW_MAJOR="+strconv.Itoa(major))
+	return s
+}
+
 // PreparePostgres describes a command that leaves in /data the cluster that first boots copy.
 func (p Programs) PreparePostgres() Service { return p.postgres("prepared", 0, nil) }
 

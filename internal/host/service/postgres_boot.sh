@@ -24,9 +24,10 @@ else
 fi
 
 # Only its own major version can read a cluster, and a newer one may have been installed since.
-# A trial and an upgrade are told the version.
+# A trial and an upgrade are told the version, and so is a first boot.
 major=${MAJOR:-}
 [ -n "$major" ] || [ ! -s pg/PG_VERSION ] || read -r major <pg/PG_VERSION
+major=${major:-${NEW_MAJOR:-}}
 if [ -n "$major" ] && ! postgres --version | grep -q ") $major[^0-9]"; then
 	PATH=/usr/lib/postgresql/$major/bin
 	if [ ! -x "$PATH/postgres" ]; then

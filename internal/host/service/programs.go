@@ -49,7 +49,7 @@ func (p Programs) Find() (Programs, error) {
 // CheckPostgres refuses a PostgreSQL that lacks the role and the settings that a boot uses.
 func (p Programs) CheckPostgres() error {
 	const oldestMajor = 15
-	major, err := majorOf(filepath.Join(p.PostgresBin, "postgres"))
+	major, err := p.PostgresMajor()
 	if err != nil {
 		return fmt.Errorf("ask %s/postgres for its version: %w", p.PostgresBin, err)
 	}
@@ -67,14 +67,22 @@ func majorOf(server string) (major int, _ error) {
 	return major, err
 }
 
-// PostgresMajors lists the versions that a boot could run now.
-func (p Programs) PostgresMajors() (majors []string) {
-	for _, server := range p.PostgresServers() {
-		if major, err := majorOf(server); err == nil {
-			majors = append(majors, strconv.Itoa(major))
+// PostgresMajor asks the chosen server for its version.
+func (p Programs) PostgresMajor() (int, error) {
+	return majorOf(filepath.Join(p.PostgresBin, "postgres"))
+}
+
+// DebianMajors lists the versions that Debian's packages have installed, in order.
+func DebianMajors() (majors []int) {
+	versions, _ := os.ReadDir(debianPostgres)
+	for _, entry := range versions {
+		major, err := strconv.Atoi(entry.Name())
+		if _, absent := os.Stat(filepath.Join(debianPostgres, entry.Name(), "bin", "postgres")); err == nil && absent == nil {
+			majors = append(majors, major)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(majors)))
+	slices.Sort(majors)
+	return majors
 }
 
 // Dirs lists the folders that a sandbox must show for the programs to run: for each,
@@ -132,14 +140,8 @@ func locate(program string, followLink bool) (string, error) {
 
 // newestPostgres returns the bin folder of Debian's newest PostgreSQL, or "".
 func newestPostgres() string {
-	versions, _ := os.ReadDir(debianPostgres)
-	newest, found := 0, ""
-	for _, entry := range versions {
-		bin := filepath.Join(debianPostgres, entry.Name(), "bin")
-		version, _ := strconv.Atoi(entry.Name())
-		if _, err := os.Stat(filepath.Join(bin, "postgres")); err == nil && version > newest {
-			newest, found = version, bin
-		}
+	if majors := DebianMajors(); len(majors) > 0 {
+		return filepath.Join(debianPostgres, strconv.Itoa(slices.Max(majors)), "bin")
 	}
-	return found
+	return ""
 }

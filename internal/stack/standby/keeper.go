@@ -46,6 +46,8 @@ type KeeperOptions struct {
 	DiskFree func(peer.ID) int64
 	// Platform, if set, returns a node's platform, or zero if that is not known.
 	Platform func(peer.ID) platform.Platform
+	// LacksPostgres, if set, reports whether a node could not run the stack's database.
+	LacksPostgres func(app.ID, peer.ID) bool
 	// RedisLoads is that of host.Host.
 	RedisLoads func(ctx context.Context, format string) (bool, error)
 

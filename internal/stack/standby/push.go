@@ -51,7 +51,9 @@ func (k *Keeper) canRun(node peer.ID, state ledger.State) bool {
 // Failing that it is the one with more room. One whose log lags comes last: it could not wake the images until it has caught up.
 func (k *Keeper) pushOrder(id app.ID, state ledger.State) []peer.ID {
 	n := k.notesOn(id)
-	nodes := slices.DeleteFunc(k.OtherReplicas(id), func(node peer.ID) bool { return k.NoStandby || !k.canRun(node, state) })
+	nodes := slices.DeleteFunc(k.OtherReplicas(id), func(node peer.ID) bool {
+		return k.NoStandby || !k.canRun(node, state) || k.LacksPostgres != nil && k.LacksPostgres(id, node)
+	})
 	if id.UID()%2 == 1 {
 		slices.Reverse(nodes)
 	}

@@ -211,17 +211,33 @@ func (s *Store) Has(name string) (bool, error) {
 
 // SizeOf returns the length of the file at a path below the root, which has no symbolic links.
 func (s *Store) SizeOf(path string) (bytes int64, err error) {
+	_, bytes, err = s.find(path)
+	return bytes, err
+}
+
+// ReadStart returns up to a block of the file at such a path.
+func (s *Store) ReadStart(ctx context.Context, path string) ([]byte, error) {
+	number, bytes, err := s.find(path)
+	if err != nil || bytes == 0 {
+		return nil, err
+	}
+	block := make([]byte, blockBytes)
+	err = s.read(ctx, number, 0, block)
+	return block[:min(bytes, blockBytes)], err
+}
+
+func (s *Store) find(path string) (number uint64, bytes int64, err error) {
 	at := entry{inode: rootInode}
 	for name := range strings.SplitSeq(path, "/") {
 		if at, err = s.lookup(at.inode, name); err != nil || at.inode == 0 {
-			return 0, cmp.Or(err, os.ErrNotExist)
+			return 0, 0, cmp.Or(err, os.ErrNotExist)
 		}
 	}
 	err = s.viewInode(at.inode, func(n *inode) error {
 		bytes = int64(n.size)
 		return nil
 	})
-	return bytes, err
+	return at.inode, bytes, err
 }
 
 func (s *Store) lookup(dir uint64, name string) (e entry, err error) {
