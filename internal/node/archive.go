@@ -34,7 +34,7 @@ func (n *node) newArchiver() error {
 	}
 	n.archiver = archive.New(archive.Options{
 		Bucket: store, Cluster: n.cluster, Stacks: n.stacks, Bundles: n.bundles, Clock: n.stacks.Clock, Logger: n.logger,
-		Level: n.cluster.Members.Level,
+		Level: n.cluster.Members.Level, EachBill: n.eachBill,
 		Roster: func(ctx context.Context) (archive.Roster, directory.Retirements, error) {
 			return api.ReadRoster(ctx, n.cluster.Directory)
 		},

@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -66,6 +67,15 @@ func (m *Manager) serveUsage() {
 func (m *Manager) LastUsage(id app.ID) (Usage, error) {
 	state, err := m.Peek(id)
 	return usageIn(state.State), err
+}
+
+// NewestUsage returns the best of some nodes' copies as they stand. It loads no log.
+func (m *Manager) NewestUsage(ctx context.Context, id app.ID, nodes []peer.ID) (newest Usage, answered bool) {
+	copies, _ := askEach[Usage](ctx, m, slices.DeleteFunc(slices.Clone(nodes), m.isListedDown), readUsageCall, id)
+	if len(copies) == 0 {
+		return Usage{}, false
+	}
+	return slices.MaxFunc(copies, func(a, b Usage) int { return cmp.Compare(a.Applied, b.Applied) }), true
 }
 
 // SettleUsage has the replicas commit what they have in memory. It returns those that have, and whether all that are up have.
@@ -180,11 +190,8 @@ func (m *Manager) Usage(ctx context.Context, id app.ID) (Usage, error) {
 		return Usage{}, err
 	}
 	best, isEntered := usageIn(state), m.enterDiskOfSleeper(ctx, id, state)
-	copies, _ := askEach[Usage](ctx, m, settled, readUsageCall, id) // a follower hears of a commit a moment late
-	for _, copied := range copies {
-		if copied.Applied > best.Applied {
-			best = copied
-		}
+	if newest, _ := m.NewestUsage(ctx, id, settled); newest.Applied > best.Applied { // a follower hears of a commit a moment late
+		best = newest
 	}
 	release, _ := state.Release()
 	mayBeParked := release.Static != "" && len(settled) < len(m.Replicas(id))

@@ -21,4 +21,4 @@ Only the choices were built, so the other ways have no measurements.
 A failed first deploy is deleted by another path, and has run the customer's code for as long as that took to fail. It is billed too, but goes on if the account cannot take it, since the name must be free for the next try.
 A book carries its last disk size forward for ever, so closing it enters a size of zero.
 
-**Limits.** The closed books are not archived, like the open ones. `destroy --lost` hands on whatever copy answers. In `(earlier)` the peaks add up period by period, which can be less than the sum of each app's peak.
+**Limits.** Only [an account's sum is archived](../bugs/fixed/restored-cluster-has-no-bills.md). `destroy --lost` hands on whatever copy answers. In `(earlier)` the peaks add up period by period, which can be less than the sum of each app's peak.

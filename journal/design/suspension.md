@@ -15,7 +15,7 @@ Only the choices were built, so the other ways have no measurements.
 | Two orders at once | Each app's home reads the account's flag itself, one call at a time | Passing the value along lets the slower order win in some apps |
 | An app that was suspended by itself | Has a bit of its own | Paying a bill would end a suspension for abuse |
 | Getting round it | A limited token cannot destroy or fork the app, or move its domains | Destroy and deploy again would be a resume |
-| The archive | A point follows the record, and its link has the bits | The roster would have to ask every stack |
+| The archive | [An object of its own](../bugs/fixed/restore-revives-revoked-token.md) and a point follow the record, and each later link has the bits | The roster would have to ask every stack |
 | What a visitor gets | 503, with `Retry-After: 60` | A 403 would be a new outcome beside "once or refused", and tells crawlers that the pages are gone |
 
 A first version looked for the suspension wherever an instance starts. A wake does that before its claim has a state to read, and every node crashed. Verbs are now refused where they ask for the instance, and requests before the claim and at their pass.
@@ -23,4 +23,3 @@ A first version looked for the suspension wherever an instance starts. A wake do
 **The checker** has a load for this and for [owners](accounts.md), `--also accounts`, with the planted faults `owner` and `suspension`. It caught both. Under kills, partitions and pauses, two runs had 197 reaches and 162 visits, and none was wrong. It has no `recover`, which `test/ops` covers.
 
 **What remains.** A customer's fork that is under way as the record commits still ends. `recover` from a copy that lacks the record ends the suspension, like any other of the last writes.
-An app without history gets no point for it, so its own suspension reaches the archive only with its next writes.

@@ -124,6 +124,20 @@ func (s Store) CatchUp(ctx context.Context, id app.AccountID, with app.Standing)
 	})
 }
 
+// Follow brings the standing of a stack that has lost records up to its account's last order. With no answer the stack is suspended, until Mend.
+func (s Store) Follow(ctx context.Context, id app.ID, own app.Standing) app.Standing {
+	if id.Account() == "" {
+		return own
+	}
+	switch a, err := s.Get(ctx, id.Account()); {
+	case err == nil && a.Order > own.AccountOrder:
+		return app.Standing{Suspension: own.With(app.SuspendedWithAccount, a.Suspended), AccountOrder: a.Order}
+	case err != nil && !errors.Is(err, ErrUnknown):
+		own.Suspension = own.With(app.SuspendedWithAccount, true)
+	}
+	return own
+}
+
 // Page returns, in order of name, up to limit accounts whose names have the prefix and sort after the name after.
 func (s Store) Page(ctx context.Context, prefix, after string, limit int) ([]Account, error) {
 	entries, err := s.Directory.List(ctx, keyPrefix+prefix, keyPrefix+after, limit)

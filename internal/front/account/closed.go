@@ -37,6 +37,8 @@ type ClosedBooks struct {
 	// Earlier is the sum of the Summed stacks that have left Latest.
 	Earlier usage.Book `cbor:"2,keyasint,omitzero"`
 	Summed  int        `cbor:"3,keyasint,omitempty"`
+	// Inherited says that Earlier has what the account had used before a restore.
+	Inherited bool `cbor:"4,keyasint,omitempty"`
 }
 
 // ShardOfBooks returns the shard that has an account's closed books.
@@ -87,14 +89,32 @@ func (s Store) CloseBook(ctx context.Context, id app.ID, book usage.Book, applie
 		} else {
 			return nil
 		}
-		value, err := cbor.Marshal(books)
-		if err == nil {
-			_, err = s.Directory.Put(ctx, closedKeyPrefix+string(id.Account()), value, entry.Version)
-		}
-		if !errors.Is(err, directory.ErrConflict) {
+		if err := s.putClosed(ctx, id.Account(), books, entry); !errors.Is(err, directory.ErrConflict) {
 			return err
 		}
 	}
+}
+
+// Inherit adds what the account had used in a cluster that it was restored from. A second call does nothing.
+func (s Store) Inherit(ctx context.Context, id app.AccountID, book usage.Book) error {
+	for {
+		books, entry, err := s.readClosed(ctx, id)
+		if err != nil || books.Inherited {
+			return err
+		}
+		books.Earlier, books.Inherited = usage.Sum(usage.Dated(s.Clock).Surely(), books.Earlier, book), true
+		if err := s.putClosed(ctx, id, books, entry); !errors.Is(err, directory.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (s Store) putClosed(ctx context.Context, id app.AccountID, books ClosedBooks, read directory.Entry) error {
+	value, err := cbor.Marshal(books)
+	if err == nil {
+		_, err = s.Directory.Put(ctx, closedKeyPrefix+string(id), value, read.Version)
+	}
+	return err
 }
 
 func (s Store) sumOlderHalf(ctx context.Context, books *ClosedBooks, now time.Time) {

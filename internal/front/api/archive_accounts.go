@@ -60,11 +60,13 @@ func (a *API) restoreAccount(ctx context.Context, archived account.Account) erro
 }
 
 // restoreAccounts adds those that the cluster lacks, and returns those whose names others have.
-func (a *API) restoreAccounts(ctx context.Context, roster archive.Roster) (displaced []string, _ error) {
+func (a *API) restoreAccounts(ctx context.Context, lineage archive.Lineage, roster archive.Roster) (displaced []string, _ error) {
 	for _, archived := range roster.Accounts {
 		if err := a.restoreAccount(ctx, archived); errors.Is(err, account.ErrExists) {
 			displaced = append(displaced, archived.ID.Name())
 		} else if err != nil {
+			return nil, err
+		} else if err := a.restoreBill(ctx, lineage, archived.ID); err != nil {
 			return nil, err
 		}
 	}

@@ -52,37 +52,57 @@ func (a *API) bookOf(ctx context.Context, entry directory.App) (book openBook, o
 	return book, false
 }
 
+// books are an account's. Each stack is in one of the three.
+type books struct {
+	open   map[app.ID]openBook
+	closed account.ClosedBooks
+	silent []app.ID
+}
+
+type bookReader func(context.Context, directory.App) (_ openBook, answered bool)
+
 // booksOf reads the open books between two looks at the closed ones. A stack that is destroyed meanwhile is then in both, or in the second.
-func (a *API) booksOf(r *http.Request, owner app.AccountID, covers func(app.ID) bool) (open map[app.ID]openBook, closed account.ClosedBooks, silent []app.ID, _ error) {
-	for ctx := r.Context(); ; {
+func (a *API) booksOf(ctx context.Context, owner app.AccountID, covers func(app.ID) bool, read bookReader) (all books, _ error) {
+	for {
 		before, err := a.accounts().ClosedBooks(ctx, owner)
 		if err != nil {
-			return nil, closed, nil, err
+			return all, err
 		}
 		listed, err := a.accounts().Get(ctx, owner)
 		if err != nil {
-			return nil, closed, nil, err
+			return all, err
 		}
-		open, silent = a.openBooks(ctx, slices.DeleteFunc(listed.Apps, func(id app.ID) bool { return !covers(id) }))
-		if closed, err = a.accounts().ClosedBooks(ctx, owner); err != nil || closed.Summed == before.Summed {
-			return open, closed, silent, err
+		all.open, all.silent = a.openBooks(ctx, slices.DeleteFunc(listed.Apps, func(id app.ID) bool { return !covers(id) }), read)
+		if all.closed, err = a.accounts().ClosedBooks(ctx, owner); err != nil {
+			return all, err
+		} else if all.closed.Summed == before.Summed {
+			break
 		}
 	}
+	all.closed.Latest = slices.DeleteFunc(all.closed.Latest, func(last account.ClosedBook) bool {
+		all.silent = slices.DeleteFunc(all.silent, func(id app.ID) bool { return id == last.ID })
+		if !covers(last.ID) || all.open[last.ID].Usage.Applied > last.Applied { // its destroy came to nothing
+			return true
+		}
+		delete(all.open, last.ID)
+		return false
+	})
+	return all, nil
 }
 
-func (a *API) openBooks(ctx context.Context, ids []app.ID) (open map[app.ID]openBook, silent []app.ID) {
+func (a *API) openBooks(ctx context.Context, ids []app.ID, read bookReader) (open map[app.ID]openBook, silent []app.ID) {
 	entries := a.accounts().Find(ctx, ids)
-	books, answered := make([]openBook, len(entries)), make([]bool, len(entries))
+	found, answered := make([]openBook, len(entries)), make([]bool, len(entries))
 	var reads errgroup.Group
 	reads.SetLimit(booksAtOnce)
 	for i, entry := range entries {
-		reads.Go(func() error { books[i], answered[i] = a.bookOf(ctx, entry); return nil })
+		reads.Go(func() error { found[i], answered[i] = read(ctx, entry); return nil })
 	}
 	_ = reads.Wait()
 	open = map[app.ID]openBook{}
 	for i, entry := range entries {
 		if answered[i] {
-			open[entry.ID] = books[i]
+			open[entry.ID] = found[i]
 		} else {
 			silent = append(silent, entry.ID)
 		}
@@ -109,7 +129,7 @@ func (a *API) accountUsage(w http.ResponseWriter, r *http.Request) error {
 		defer done()
 	}
 	covers := func(id app.ID) bool { return !by.limited || by.grant.Covers(id.Name()) }
-	open, closed, silent, err := a.booksOf(r, owner.ID, covers)
+	all, err := a.booksOf(r.Context(), owner.ID, covers, a.bookOf)
 	if err != nil {
 		return err
 	}
@@ -123,14 +143,10 @@ func (a *API) accountUsage(w http.ResponseWriter, r *http.Request) error {
 			bill.Apps, bill.Total = append(bill.Apps, line), bill.Total.Plus(line.Total)
 		}
 	}
-	for _, last := range closed.Latest {
-		silent = slices.DeleteFunc(silent, func(id app.ID) bool { return id == last.ID })
-		if covers(last.ID) && open[last.ID].Usage.Applied <= last.Applied { // or else its destroy came to nothing
-			delete(open, last.ID)
-			add(client.BilledApp{Name: last.ID.Name(), ID: last.ID, Destroyed: time.Unix(last.Unix, 0).UTC()}, last.Book)
-		}
+	for _, last := range all.closed.Latest {
+		add(client.BilledApp{Name: last.ID.Name(), ID: last.ID, Destroyed: time.Unix(last.Unix, 0).UTC()}, last.Book)
 	}
-	for id, book := range open {
+	for id, book := range all.open {
 		bill.Unconfirmed = bill.Unconfirmed || book.Unconfirmed
 		add(client.BilledApp{Name: id.Name(), ID: id}, book.Usage.Book)
 	}
@@ -138,9 +154,9 @@ func (a *API) accountUsage(w http.ResponseWriter, r *http.Request) error {
 		return cmp.Or(strings.Compare(a.Name, b.Name), a.Destroyed.Compare(b.Destroyed))
 	})
 	if len(by.grant.Patterns) == 0 {
-		add(client.BilledApp{Name: client.EarlierApps}, closed.Earlier)
+		add(client.BilledApp{Name: client.EarlierApps}, all.closed.Earlier)
 	}
-	return Answer(w, bill, lackOf(silent))
+	return Answer(w, bill, lackOf(all.silent))
 }
 
 // lackOf refuses a bill that would be too low.

@@ -17,6 +17,7 @@ import (
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/failpoint"
 	"tidewell/internal/front/client"
 	"tidewell/internal/peer"
 )
@@ -121,6 +122,7 @@ func (a *API) recoverStranded(w http.ResponseWriter, r *http.Request) error {
 			}
 			_ = recoveries.Wait()
 		}
+		failpoint.Hit("recover.salvaged")
 		err := errors.Join(a.restoreNames(r.Context(), name, others, events.Stderr()), a.mendAccounts(r, events.Stderr()))
 		if failed.Load() > 0 {
 			return client.End{}, failure(http.StatusConflict, "%d of %d were not recovered", failed.Load(), len(found))

@@ -49,7 +49,25 @@ func (a *API) suspend(w http.ResponseWriter, call stackCall) error {
 		orders, err = a.followingAccount(ctx, call.id, orders)
 		return orders, err
 	})
+	if err == nil {
+		err = a.archiveStanding(ctx, call.id, orders)
+	}
 	return Answer(w, describeSuspension(orders.Suspension), err)
+}
+
+// archiveStanding fails no resume, whose loss would only leave the app suspended.
+func (a *API) archiveStanding(ctx context.Context, id app.ID, orders app.Standing) error {
+	if a.Archiver == nil {
+		return nil
+	}
+	state, err := a.Stacks.Peek(id)
+	if err == nil {
+		err = a.Archiver.NoteStanding(ctx, id, state.Standing(), state.Applied)
+	}
+	if err == nil || orders.Suspension == 0 {
+		return nil
+	}
+	return failure(http.StatusServiceUnavailable, "the app is suspended, but a restore would resume it, so repeat this once the archive answers: %v", err)
 }
 
 func (a *API) followingAccount(ctx context.Context, id app.ID, orders app.Standing) (app.Standing, error) {

@@ -111,7 +111,12 @@ func (a *API) revokeAccountToken(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) revoke(w http.ResponseWriter, r *http.Request, name string) error {
-	err := a.tokens().Revoke(r.Context(), name)
+	mark, err := a.tokens().RevokeWithMark(r.Context(), name)
+	if mark != "" && a.Archiver != nil {
+		if err := a.Archiver.NoteRevoked(r.Context(), mark); err != nil {
+			return failure(http.StatusServiceUnavailable, "the token no longer works, but a restore would bring it back until the archive answers again: %v", err)
+		}
+	}
 	if errors.Is(err, token.ErrUnknown) {
 		return failure(http.StatusNotFound, "%v: see `tidewell tokens list`", err)
 	}

@@ -2,6 +2,7 @@ package token
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"maps"
@@ -30,6 +31,32 @@ func (t stored) holder() string { return hex.EncodeToString(t.Hash[:8]) }
 func (t stored) isRevoked(retired directory.Retirements) bool {
 	holders := retired[keyPrefix+t.Grant.Name]
 	return slices.Contains(holders, t.holder()) || slices.ContainsFunc(absentNotes(holders), func(note string) bool { return !slices.Contains(t.Follows, note) })
+}
+
+// markPrefix shows the store nothing of a token's name.
+func markPrefix(name string) string {
+	hash := sha256.Sum256([]byte(name))
+	return hex.EncodeToString(hash[:12]) + "-"
+}
+
+// Unmarked returns the exported tokens that none of the marks revokes, and the names of the others.
+func Unmarked(exported [][]byte, marks []string) (kept [][]byte, revoked []string, _ error) {
+	holders := map[string][]string{}
+	for _, mark := range marks {
+		hash, holder, _ := strings.Cut(mark, "-")
+		holders[hash+"-"] = append(holders[hash+"-"], holder)
+	}
+	for _, value := range exported {
+		var found stored
+		if err := cbor.Unmarshal(value, &found); err != nil {
+			return nil, nil, err
+		} else if name := found.Grant.Name; found.isRevoked(directory.Retirements{keyPrefix + name: holders[markPrefix(name)]}) {
+			revoked = append(revoked, name)
+		} else {
+			kept = append(kept, value)
+		}
+	}
+	return kept, revoked, nil
 }
 
 // Export returns each token as it is stored, without the names that have passed to another owner.

@@ -6,7 +6,6 @@
 package token
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -174,16 +173,27 @@ func (s Store) Lookup(ctx context.Context, token string) (Grant, error) {
 
 // Revoke ends the token of the given name, so that no restore brings it back. That holds even with ErrUnknown.
 func (s Store) Revoke(ctx context.Context, name string) error {
+	_, err := s.RevokeWithMark(ctx, name)
+	return err
+}
+
+// RevokeWithMark also returns, unless nothing was done, the mark by which Unmarked leaves the token out.
+func (s Store) RevokeWithMark(ctx context.Context, name string) (mark string, _ error) {
 	found, err := s.get(ctx, name)
+	holder := found.holder()
 	if errors.Is(err, ErrUnknown) && isName(name) {
-		return cmp.Or(s.Directory.Retire(ctx, keyPrefix+name, absentToken+rand.Text()[:12]), err)
+		holder = absentToken + rand.Text()[:12]
 	} else if err != nil {
-		return err
+		return "", err
 	}
-	if err := s.Directory.Retire(ctx, keyPrefix+name, found.holder()); err != nil {
-		return err
+	if err := s.Directory.Retire(ctx, keyPrefix+name, holder); err != nil {
+		return "", err
+	} else if found.Grant.Name != "" {
+		if err := s.Directory.Delete(ctx, keyPrefix+name, directory.AnyVersion); err != nil {
+			return "", err
+		}
 	}
-	return s.Directory.Delete(ctx, keyPrefix+name, directory.AnyVersion)
+	return markPrefix(name) + holder, err
 }
 
 // List returns the grants in order of name. Gaps is as for the directory's Survey.

@@ -4,6 +4,9 @@
 //
 //	LINEAGE/roster                          the apps, domains, accounts and tokens
 //	LINEAGE/key-check                       tells a damaged roster from a wrong key while there is nothing else
+//	LINEAGE/revoked/MARK                    a token's revocation, until the roster has long had it
+//	LINEAGE/standing/ID                     a stack's last suspension or resume
+//	LINEAGE/bills/ACCOUNT                   all that an account has used
 //	LINEAGE/files/DIGEST                    a release's bundle
 //	LINEAGE/apps/ID/POINT-FROM-FIRST.data   a volume.Delta for each volume that differs from point FROM
 //	LINEAGE/apps/ID/POINT-FROM-FIRST.link   that point and its release; written once the data has been read back

@@ -22,6 +22,7 @@ import (
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/bucket"
 	"tidewell/internal/wait"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	Clock   *clock.Clock // may be nil
 	// Roster reads the directory's apps, domains and tokens, and after them its notes of what was removed.
 	Roster func(context.Context) (Roster, directory.Retirements, error)
+	// EachBill visits what each account has used. It goes on after a failure to add one up.
+	EachBill func(context.Context, func(app.AccountID, usage.Book) error) error
 	// Level is the lowest of the cluster's nodes.
 	Level  func() format.Level
 	Logger *slog.Logger
@@ -100,6 +103,7 @@ func (a *Archiver) runUnder(ctx context.Context, lineage string) {
 		workers.Go(func() { a.work(ctx) })
 	}
 	workers.Go(func() { a.keepRoster(ctx) })
+	workers.Go(func() { a.keepBills(ctx) })
 	a.survey(ctx)
 }
 

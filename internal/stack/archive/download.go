@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -45,26 +44,28 @@ func (l Lineage) chainTo(ctx context.Context, id app.ID, last link) (chain []lin
 	return chain, err
 }
 
-// lastStanding returns that of the stack's newest link that is whole, since a suspension is not a part of a point.
-func (l Lineage) lastStanding(ctx context.Context, id app.ID, chosen link) (app.Standing, error) {
+// lastStanding returns the latest that the archive knows, since a suspension is not a part of a point.
+func (l Lineage) lastStanding(ctx context.Context, id app.ID, newest link) (app.Standing, error) {
 	objects, err := l.objectsOf(ctx, id)
 	if err != nil {
 		return app.Standing{}, err
 	}
 	for _, o := range objects {
-		if !o.isLink() || o.Point <= chosen.place.Point {
+		if !o.isLink() || o.Point <= newest.place.Point {
 			continue
 		} else if later, err := l.readLink(ctx, id, o.place); err == nil {
-			return later.standing(), nil
-		} else if !isLost(err) && !errors.Is(err, bucket.ErrCold) {
+			newest = later
+		} else if !isUnreadable(err) {
 			return app.Standing{}, err
 		}
 	}
-	return chosen.standing(), nil
-}
-
-func (l link) standing() app.Standing {
-	return app.Standing{Suspension: l.Suspended, AccountOrder: l.AccountOrder}
+	var note standingNote
+	if err := l.load(ctx, l.standingPath(id), &note); err != nil && !isUnreadable(err) {
+		return app.Standing{}, err
+	} else if err == nil && note.Applied >= newest.point().ID {
+		return app.Standing{Suspension: note.Suspended, AccountOrder: note.AccountOrder}, nil
+	}
+	return app.Standing{Suspension: newest.Suspended, AccountOrder: newest.AccountOrder}, nil
 }
 
 // Copy is a stack's point, on this node.

@@ -295,6 +295,12 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	} else if err != nil {
 		return Roster{}, err
 	}
+	today := a.Clock.Now().UnixMilli() / oldChainsStay.Milliseconds()
+	tidies := a.savedRoster.UnixMS/oldChainsStay.Milliseconds() != today // at first, and then daily
+	var revoked []string
+	if tidies && a.savedRoster.UnixMS != 0 {
+		revoked, _ = a.lineage.Revoked(ctx) // or else they stay for another day
+	}
 	now, noted := a.Clock.Now(), a.Level() >= format.Six
 	roster, retired, err := a.Roster(ctx)
 	if last.UnixMS == 0 { // nothing could stand in for what was not read
@@ -309,12 +315,15 @@ func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
 	if err != nil {
 		return Roster{}, err
 	}
-	if a.savedRoster.UnixMS/oldChainsStay.Milliseconds() != roster.UnixMS/oldChainsStay.Milliseconds() { // at first, and then daily
+	if tidies {
 		a.sweep(ctx, a.lineage.Name, a.Clock.Earliest(oldChainsStay).Add(-oldChainsStay))
 		if err := a.lineage.save(ctx, path.Join(a.lineage.Name, "key-check"), true); err != nil {
 			return Roster{}, err
 		}
 	}
 	a.savedRoster = roster
-	return roster, cmp.Or(a.lineage.save(ctx, a.lineage.rosterPath(), roster), roster.Unread.failure())
+	if err = cmp.Or(a.lineage.save(ctx, a.lineage.rosterPath(), roster), roster.Unread.failure()); err == nil {
+		a.forgetRevoked(ctx, revoked)
+	}
+	return roster, err
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/format"
 	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/volume"
 )
@@ -21,6 +22,10 @@ func (m *Machine) Salvage(index uint64) {
 	state.DurableCache = false // its file may lack values that were served
 	state.Watch = Watch{}      // and the lost records may have claimed calls
 	state.Domains = nil        // or given a domain up
+	if follow := m.set.FollowAccount; follow != nil && state.Level >= format.Seven {
+		standing := follow(m.id, state.Standing())
+		state.Suspended, state.AccountOrder = standing.Suspension, standing.AccountOrder
+	}
 	state.History.Points = m.keptPoints(state.History)
 	m.setState(state)
 	m.dropDamagedPoints(index)

@@ -34,6 +34,8 @@ type Set struct {
 	LevelOf func(peer.ID) format.Level
 	// ClusterLevel, if set with LevelOf, returns the lowest of all nodes.
 	ClusterLevel func() format.Level
+	// FollowAccount, if set before the first salvage, returns what becomes of a standing that may have missed its account's last order.
+	FollowAccount func(app.ID, app.Standing) app.Standing
 	// Stock, if set before the first Open, has the blocks of an empty database.
 	Stock *volume.Stock
 	// Pace, if set before the first Open, is that of the volumes.

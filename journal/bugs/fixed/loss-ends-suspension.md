@@ -10,6 +10,6 @@ Status: fixed. Rank B.
 
 **Fix.** In a restore either suspends the app. `recover` and `forks open` end by suspending the apps of suspended accounts, and a lost account is suspended if one of its apps says so.
 
-**Left.** A recovered app can serve until `recover` ends. An account that is only [out of date](../fixed/old-account-entry-is-active.md) stays active.
+**Left.** An account that is only [out of date](../fixed/old-account-entry-is-active.md) stays active.
 
 **Tests.** `TestARosterFromBeforeASuspensionResumesNoApp`, `TestAnAppThatIsRecoveredFromBeforeItsAccountsSuspensionIsSuspended`, `TestASuspendedAccountThatWasLostComesBackSuspended`.
