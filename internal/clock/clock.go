@@ -36,12 +36,14 @@ type verdict struct {
 	// lead is how far wall was ahead. Unless that is known, it goes by the verdict before.
 	lead, leastLead time.Duration
 	known, isAlone  bool
+	// isDisputed says that some answer spoke against this clock. Silence does not.
+	isDisputed bool
 }
 
 // jump returns how far the wall clock has been set ahead since.
 func (v *verdict) jump(wall time.Time) time.Duration { return wall.Sub(v.wall) - time.Since(v.at) }
 
-// read waits for other nodes, up to a second, only if this clock is in doubt or has jumped.
+// read waits for other nodes, up to a second, only if this clock has jumped or others differ.
 func (c *Clock) read() (wall time.Time, _ *verdict) {
 	if c == nil {
 		return time.Now(), &verdict{known: true}
@@ -49,8 +51,8 @@ func (c *Clock) read() (wall time.Time, _ *verdict) {
 	wall, last := c.Wall().Round(0), c.last.Load()
 	switch isSteady := last != nil && last.jump(wall).Abs() < slack; {
 	case isSteady && time.Since(last.at) < doubtedLife:
-	case isSteady && last.known && last.lead == 0 && !last.isAlone:
-		if time.Since(last.at) > agreedLife && c.asking.TryLock() {
+	case isSteady && last.lead == 0 && !last.isDisputed && !last.isAlone:
+		if (!last.known || time.Since(last.at) > agreedLife) && c.asking.TryLock() {
 			go func() {
 				defer c.asking.Unlock()
 				c.renew(last)
@@ -75,6 +77,7 @@ func (c *Clock) renew(last *verdict) {
 	if !isAlone {
 		leads := c.Ask.leads(context.Background(), others[:min(len(others), mostWitnesses)])
 		next.lead, next.known = decide(leads)
+		next.isDisputed = !next.known && agreeing(leads) < len(leads)
 		if next.leastLead = next.lead; !next.known {
 			if last != nil {
 				if next.lead = last.lead + last.jump(c.Wall().Round(0)); next.lead.Abs() < slack {

@@ -109,3 +109,18 @@ func TestAClockThatIsLeftBehindFollowsTheOthers(t *testing.T) {
 		requireRight(t, clock)
 	})
 }
+
+func TestSilentNeighboursHoldUpNoReaderOfASteadyClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, clock := start(0, 0, 0)
+		clock.Now()
+		clock.Ask = func(ctx context.Context, _ peer.ID) (time.Duration, error) { <-ctx.Done(); return 0, ctx.Err() }
+		for range 5 {
+			time.Sleep(2 * agreedLife)
+			began := time.Now()
+			clock.Now()
+			require.Zero(t, time.Since(began))
+		}
+		time.Sleep(2 * patience)
+	})
+}

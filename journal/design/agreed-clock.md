@@ -13,7 +13,7 @@ Only the last way was built, so the others have no measurements.
 | Fold rows by their number, not their age | It needs no clock, but the report is still filed in the wrong month, and every sparse book grows to the full 4 KiB |
 | **Keep one verdict for the node** | |
 
-**How it stays cheap.** A verdict holds the wall clock and the monotonic one. While their difference stays within a minute, no jump has come, so a clock that was agreed is read without a question, and is checked in the background at most once a minute. A jump, or a clock in doubt, makes the reader wait for a new verdict.
+**How it stays cheap.** A verdict holds the wall clock and the monotonic one. While their difference stays within a minute, no jump has come, so a clock that was agreed is read without a question, and is checked in the background at most once a minute. A jump, or an answer that differs, makes the reader wait for a new verdict. At first silence did too, which would have added a second to each seal of a starved node.
 
 **Three readings,** since the safe side differs. Dating takes the best guess, which without a majority goes on from the last agreed time. Deleting takes the earliest time, and there is none if nobody confirms one. A token takes the latest time that any node has given.
 One witness that agrees is not enough among five: two clocks that are wrong alike would confirm each other.
