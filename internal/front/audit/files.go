@@ -3,7 +3,9 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -42,6 +44,7 @@ type files struct {
 
 	merging sync.Mutex
 	digests sync.Map // a knownDigest by page, until the next daily round
+	shares  sync.Map // an operatorShare by page, likewise
 	mu      sync.Mutex
 	// recent has the pages whose names are known to be synced, with the bytes that each token has added since. It is emptied daily.
 	recent map[page]map[string]int
@@ -51,7 +54,7 @@ func (f *files) pathOf(p page) string { return filepath.Join(f.dir, string(p.Tra
 
 // spend counts a limited token's line against its day, unless that is full.
 func (f *files) spend(p page, token string, bytes int) bool {
-	if info, err := os.Stat(f.pathOf(p)); err == nil && info.Size() >= trailBytesPerDay {
+	if info, err := os.Stat(f.pathOf(p)); err == nil && info.Size() >= trailBytesPerDay && info.Size()-f.operatorBytes(p) >= trailBytesPerDay {
 		return false
 	}
 	f.mu.Lock()
@@ -63,6 +66,29 @@ func (f *files) spend(p page, token string, bytes int) bool {
 		spent[token] += bytes
 	}
 	return true
+}
+
+// operatorShare is what the operator's lines take of a page's first bytes.
+type operatorShare struct{ read, bytes int64 }
+
+// operatorBytes reads only what the page has gained. A failure leaves the count as it was.
+func (f *files) operatorBytes(p page) int64 {
+	known, _ := f.shares.Load(p)
+	share, _ := known.(operatorShare)
+	file, err := os.Open(f.pathOf(p))
+	if err != nil {
+		return share.bytes
+	}
+	defer file.Close()
+	gained, _ := io.ReadAll(io.NewSectionReader(file, share.read, math.MaxInt64-share.read))
+	for line := range wholeLines(gained) {
+		if decoded, ok := line.decode(); ok && decoded.Token == Operator {
+			share.bytes += int64(len(line))
+		}
+	}
+	share.read += int64(len(gained))
+	f.shares.Store(p, share)
+	return share.bytes
 }
 
 // add returns once the lines are durable.
@@ -198,6 +224,7 @@ func unlessAbsent(err error) error {
 }
 
 func (f *files) forgetBefore(now time.Time) {
+	f.shares.Clear()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for p := range f.recent {

@@ -128,3 +128,16 @@ func TestAClockThatIsAheadDeletesNoLines(t *testing.T) {
 	require.FileExists(t, l.files.pathOf(p))
 	require.NoFileExists(t, l.files.pathOf(old))
 }
+
+func TestTheOperatorsLinesUseUpNoAccountsDay(t *testing.T) {
+	f, p := &newLog(t).files, page{"trail", dayOf(newYear)}
+	flood := func(token string) {
+		line := lineAt(newYear, "shop")
+		line.Token = token
+		require.NoError(t, f.add(p, bytes.Repeat(encode(line), trailBytesPerDay/len(encode(line))+1)))
+	}
+	flood(Operator)
+	require.True(t, f.spend(p, "acme/bob", 1))
+	flood("acme/eve")
+	require.False(t, f.spend(p, "acme/bob", 1))
+}
