@@ -50,6 +50,8 @@ The survivor is unloaded, and answers nobody, from before it asks until its log 
 | Still runs, with a full disk | The directory has the new voters before the log does. So this is only for apps, and only if no witness is needed. A shard's few entries go into the node's reserve |
 | Only silent | Nothing. It is waited for |
 
+The replica on the full disk may never hear that it was outlived. Our first version then let it outlive the survivor in turn, or refill a survivor that had lost its log, and either lost writes. The simulation has only one bad node, so it took a second reading to see that. Both steps now ask the directory first.
+
 Having a full disk forsake its log would have worked for shards too. But until the heir has caught up, the survivor would hold the only copy.
 
 ## Demoting first

@@ -69,7 +69,15 @@ func (s *slot) checkHasAll(ctx context.Context, log wal.Contents, heir peer.ID, 
 	if err != nil {
 		return err
 	}
-	others := []peer.ID{heir} // as a learner it may know of voters that this node has not heard of
+	var later, joining []peer.ID
+	if opts.Registry != nil {
+		if later, joining, err = opts.Registry.Since(ctx, s.id, log.Members.Index); err != nil {
+			return fmt.Errorf("look up its nodes: %w", err)
+		} else if len(later) > 0 && !slices.ContainsFunc(later, func(id peer.ID) bool { return !opts.Gone(id) }) {
+			return ErrMayLack
+		}
+	}
+	others := append([]peer.ID{heir}, later...) // they would know if this replica had been outlived itself
 	for _, m := range configs {
 		others = append(others, slices.Concat(m.Voters, m.Outgoing)...)
 	}
@@ -101,10 +109,12 @@ func (s *slot) checkHasAll(ctx context.Context, log wal.Contents, heir peer.ID, 
 	}
 	witness := others[max(slices.IndexFunc(others, log.Members.Votes), 0)]
 	mayHelp := func(id peer.ID) bool { return ofUnfit.holds(id) || mayRefill(log, got[witness], witness, id) }
-	if !needed(opts.Self, witness) || !isWitness(got[witness], own) || slices.ContainsFunc(unfit, mayHelp) {
+	// A witness may have forgotten a move that it made with the node that is gone.
+	mayHaveJoined := func(id peer.ID) bool { return !log.Members.Votes(id) && !slices.Contains(others, id) && !opts.Gone(id) }
+	if !needed(opts.Self, witness) || !isWitness(got[witness], own) || slices.ContainsFunc(unfit, mayHelp) || slices.ContainsFunc(joining, mayHaveJoined) {
 		return ErrMayLack
 	}
-	return s.checkNoneJoined(ctx, log.Members, others)
+	return nil
 }
 
 // haveMovedOn reports whether a replica knows of members that a log does not lead to.
@@ -130,17 +140,22 @@ func mayRefill(log wal.Contents, status wire.Status, witness, logless peer.ID) b
 	return core.Paired(members, log.PendingChanges(), pair)
 }
 
-// checkNoneJoined guards against a witness that has forgotten a move, which it made with the node that is gone.
-func (s *slot) checkNoneJoined(ctx context.Context, members wal.Members, heard []peer.ID) error {
-	opts := &s.host.opts
-	if opts.Registry == nil {
+// checkNotOutlived refuses the copy that one of a pair gives without a quorum, if the other has gone on without it unheard.
+func (f *fetch) checkNotOutlived(ctx context.Context, log wal.Contents) error {
+	opts, m := &f.host.opts, log.Members
+	pair := f.host.pairWith(f.donor)
+	if opts.Registry == nil || !slices.Equal(m.Voters, pair) && !slices.Equal(m.Outgoing, pair) {
 		return nil
 	}
-	later, joining, err := opts.Registry.Since(ctx, s.id, members.Index)
-	if slices.ContainsFunc(slices.Concat(later, joining), func(id peer.ID) bool {
-		return !members.Votes(id) && !slices.Contains(heard, id) && !opts.Gone(id)
-	}) {
-		return ErrMayLack
+	f.mu.Lock()
+	hasLog := f.onDisk && !f.logLost
+	f.mu.Unlock()
+	if hasLog { // which would tell
+		return nil
+	}
+	later, _, err := opts.Registry.Since(ctx, f.id, m.Index)
+	if !slices.Contains(later, f.donor) && slices.ContainsFunc(later, func(id peer.ID) bool { return !opts.Gone(id) }) {
+		return errors.New("the group has gone on without that node")
 	}
 	return annotate("look up its nodes", err)
 }

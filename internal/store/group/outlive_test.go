@@ -233,3 +233,47 @@ func TestADemotionGoesBeforeACopyThatTakesLong(t *testing.T) {
 		require.Equal(t, []peer.ID{3, 4}, g.Members().Learners)
 	})
 }
+
+// outliveUnheard has nodes 1 and 3 commit a second record without node 2, whose disk was full, and which is down before it hears of that.
+func (c *cluster) outliveUnheard() {
+	c.demote()
+	c.write(2, 0, 1)
+	time.Sleep(time.Minute)
+	c.nodes[3].start()
+	require.NoError(c.t, c.host(1).Outlive(testGroup, 3, 2))
+	c.nodes[2].kill()
+	c.write(1, 1, 1)
+	time.Sleep(time.Minute)
+}
+
+func TestAReplicaThatWasOutlivedOutlivesNobody(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 4, func(c *cluster) {
+		c.outliveUnheard()
+		c.nodes[1].kill()
+		c.nodes[3].kill()
+		c.nodes[2].start()
+		for _, id := range []peer.ID{1, 3} {
+			c.nodes[id].gone.Store(true)
+			require.Error(t, c.host(2).Outlive(testGroup, 4))
+		}
+	})
+}
+
+func TestAReplicaThatWasOutlivedRefillsNobody(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		c.outliveUnheard()
+		c.nodes[3].kill()
+		c.nodes[1].kill()
+		c.nodes[1].disk = disk.NewMemory()
+		c.nodes[1].start()
+		c.nodes[2].start()
+		g := c.open(2)
+		require.Error(t, g.Lead(c.ctx()), "the old pair goes on without a record")
+		g.Close()
+		c.nodes[3].start()
+		time.Sleep(time.Minute)
+		c.write(1, 2, 1)
+	})
+}

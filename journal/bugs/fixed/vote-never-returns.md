@@ -8,6 +8,6 @@ Status: fixed. Rank C.
 
 **Cause.** A learner's whole copy had to leave the margin for new replicas, a tenth of the disk. As a voter the same node would have been let down to 48 MiB.
 
-**Fix.** The only learner of a pair is held to a voter's limit. A pair with no other place also takes a node that is past the margin, unless its disk is short. A dead node's successor is a second learner, and keeps the margin.
+**Fix.** The only learner of a pair is held to a voter's limit. In a cluster of three, a pair without a learner also takes the third node past the margin, unless its disk is short. A dead node's successor is a second learner, and keeps the margin.
 
 **Test.** `TestADemotedVoterKeepsItsPlaceUntilItsSuccessorVotes`.
