@@ -93,8 +93,13 @@ func (n *node) mendBeforeCopy(ctx context.Context, id app.ID, release app.Releas
 	if err := wait.On(ctx, n.wired); err != nil {
 		return err
 	}
+	return n.awaitMending(ctx, id, release, 0)
+}
+
+// awaitMending lets the mending go on if ctx ends, as others may share it.
+func (n *node) awaitMending(ctx context.Context, id app.ID, release app.Release, maxAge time.Duration) error {
 	ended := make(chan error, 1)
-	go func() { ended <- n.tryToMend(id, release, 0) }()
+	go func() { ended <- n.tryToMend(id, release, maxAge) }()
 	select {
 	case err := <-ended:
 		return err

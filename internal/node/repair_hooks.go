@@ -104,7 +104,7 @@ func (n *node) supplyReleases(ctx context.Context, id app.ID, to peer.ID) error 
 		if _, err := n.bundles.Ensure(ctx, release.Bundle, n.stacks.Replicas(id)); err != nil {
 			n.logger.Warn("release files are not here to be passed on", "stack", id, "version", release.Version, "error", err)
 		} else if err := n.bundles.CopyTo(ctx, release.Bundle, to); err != nil {
-			lost := errors.Is(n.tryToMend(id, release, checkFailingBundleEvery), bundle.ErrMissing)
+			lost := errors.Is(n.awaitMending(ctx, id, release, checkFailingBundleEvery), bundle.ErrMissing)
 			if current, _ := state.Release(); !lost || release.Bundle == current.Bundle {
 				return fmt.Errorf("copy the files of version %d: %w", release.Version, err)
 			}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -59,9 +60,27 @@ func Run(ctx context.Context, opts Options) {
 		r.survey(ctx)
 		r.Boots.BootDue(ctx)
 		if opts.Within > 0 {
+			stop := r.bootMeanwhile(ctx)
 			r.renewDue(ctx)
+			stop()
 		}
 	}
+}
+
+// bootMeanwhile gives the boots ahead rounds of their own, since renewals can take hours. Its stop lets a round end.
+func (r *renewer) bootMeanwhile(ctx context.Context) (stop func()) {
+	between, cancel := context.WithCancel(ctx)
+	var rounds sync.WaitGroup
+	rounds.Go(func() {
+		for wait.For(between, r.Stacks.ChoreGap(r.gap)) {
+			for _, id := range r.Stacks.Held() {
+				state, _ := r.Stacks.Peek(id) // one that cannot be read needs no boot
+				r.Boots.Note(ctx, id, state.State)
+			}
+			r.Boots.BootDue(ctx)
+		}
+	})
+	return func() { cancel(); rounds.Wait() }
 }
 
 // survey finds the outdated stacks, and tends the copies of files.
