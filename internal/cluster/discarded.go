@@ -60,21 +60,25 @@ func (c *Cluster) reclaim(replicas []discarded) {
 		replicas = slices.DeleteFunc(replicas, func(old discarded) bool {
 			listed, err := c.Directory.Locate(ctx, old.id)
 			if err == nil && len(listed.Voters) == 0 {
-				return c.isMoot(old)
+				return c.settleNameless(old)
 			}
 			return err == nil && c.Groups.Reclaim(ctx, old.id, old.dir, listed.Voters) == nil
 		})
 	}
 }
 
-// isMoot reports whether the replica of a stack without a name needs no further look. A recovery may give the name back.
-func (c *Cluster) isMoot(old discarded) bool {
+// settleNameless reports whether the replica of a stack without a name needs no further look. A recovery may give a free name back.
+// One that another stack has, as after a restore from the archive, will never lead to these writes, so they are kept as a fork.
+func (c *Cluster) settleNameless(old discarded) bool {
 	if _, err := os.Stat(old.dir); errors.Is(err, os.ErrNotExist) {
 		return true
 	}
 	stack, _ := directory.StackOf(old.id)
-	destroyed, err := c.Directory.Released(c.Context(), stack)
-	return err == nil && destroyed
+	holder, lookupErr := c.Directory.Lookup(c.Context(), stack.Name()) // first, since a name is released before it is taken again
+	if destroyed, err := c.Directory.Released(c.Context(), stack); err != nil || destroyed {
+		return err == nil
+	}
+	return lookupErr == nil && holder.ID != stack && c.Groups.KeepAsFork(old.id, old.dir) == nil
 }
 
 // DiscardedReplicas returns the folders of those that may yet become forks.

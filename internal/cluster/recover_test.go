@@ -266,3 +266,20 @@ func TestASilentNodeHoldsUpOnlyTheGroupsThatNameIt(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) { require.NoError(c, nodes[2].recover(s)) })
 	nodes[2].requireHas(a.ID, "last")
 }
+
+func TestAReturningNodeOffersItsCopyOfAStackWhoseNameAnotherHasTaken(t *testing.T) {
+	nodes := newNodes(t, 4)
+	start(nodes...)
+	lost := deployOn("shop", nodes[1:]...)
+	returning := nodes[3]
+	returning.write(lost.ID, "last")
+	id := returning.id()
+	returning.stop()
+	eventually(t, func(c *assert.CollectT) { require.NoError(c, nodes[0].Directory.Forget(t.Context(), lost.ID)) })
+	deployOn("shop", nodes[:3]...) // as a restore from the archive does
+	require.NoError(t, nodes[0].Members.Remove(id))
+	start(returning)
+	eventually(t, func(c *assert.CollectT) {
+		require.True(c, slices.ContainsFunc(returning.Groups.Forks(), func(f group.Fork) bool { return f.Group == directory.GroupID(lost.ID) }))
+	})
+}

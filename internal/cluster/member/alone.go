@@ -57,7 +57,7 @@ func (l *List) callSeedless(ctx context.Context) {
 			}
 		}
 		calling, cancel := context.WithTimeout(ctx, seedlessGrace/2)
-		l.greetAll(calling, addrs, false)
+		l.greetAll(calling, addrs)
 		cancel()
 	}
 }
@@ -66,7 +66,7 @@ func (l *List) callSeedless(ctx context.Context) {
 func (l *List) meet(ctx context.Context, addrs []string) (silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for i, reply := range l.greetAll(ctx, addrs, false) {
+	for i, reply := range l.greetAll(ctx, addrs) {
 		if reply.ID == 0 {
 			silent = append(silent, addrs[i])
 		} else if reply.ID != l.selfID && reply.Cluster == l.identity.get().Cluster {
@@ -78,11 +78,11 @@ func (l *List) meet(ctx context.Context, addrs []string) (silent []string) {
 }
 
 // greetAll returns a zero greeting for each address that does not answer.
-func (l *List) greetAll(ctx context.Context, addrs []string, knock bool) []greeting {
+func (l *List) greetAll(ctx context.Context, addrs []string) []greeting {
 	replies := make([]greeting, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
-		calls.Go(func() { replies[i], _ = l.greet(ctx, addr, knock) })
+		calls.Go(func() { replies[i], _ = l.greet(ctx, addr) })
 	}
 	calls.Wait()
 	return replies

@@ -26,7 +26,7 @@ func (l *List) Leave() {
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, id := range l.neighbourhood().near {
-		calls.Go(func() { _, _ = l.greet(ctx, l.address(id), false) }) // the greeting carries the record
+		calls.Go(func() { _, _ = l.greet(ctx, l.address(id)) }) // the greeting carries the record
 	}
 	calls.Wait()
 }
@@ -77,6 +77,10 @@ func (p *prober) knock(addrs []string) {
 		defer p.knocking.Store(false)
 		ctx, cancel := context.WithTimeout(p.ctx, seedlessGrace/2)
 		defer cancel()
-		p.greetAll(ctx, addrs, true)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for _, addr := range addrs {
+			calls.Go(func() { p.greetStranger(ctx, addr) })
+		}
 	})
 }

@@ -170,7 +170,7 @@ func (p *prober) probe(id peer.ID) {
 		p.identity.witness(id, theirs.Counter)
 		p.compareCounter(theirs.Seen)
 	} else if errors.Is(err, peer.ErrOtherNode) {
-		_, _ = p.greet(ctx, p.address(id), true) // so that a wiped node finds its way back
+		p.greetStranger(ctx, p.address(id))
 	}
 	select {
 	case p.results <- probeResult{id, p.noteProbe(id, theirs.Load), err == nil && theirs.Digest != p.Gossip.Digest()}:

@@ -179,7 +179,7 @@ func (l *List) refreshTable(ctx context.Context) {
 	if len(addrs) == 0 {
 		return
 	}
-	reply, err := l.greet(ctx, addrs[rand.N(len(addrs))], false)
+	reply, err := l.greet(ctx, addrs[rand.N(len(addrs))])
 	if err == nil && reply.ID != l.selfID && reply.Cluster == l.identity.get().Cluster {
 		_ = l.Gossip.Reconcile(ctx, reply.ID) // the caller tries again
 		for _, id := range l.witnesses() {

@@ -25,7 +25,7 @@ func (l *List) hasAnotherRun(ctx context.Context, listed record, run uint64, pat
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reply, err := l.greet(ctx, listed.PeerAddr, false)
+	reply, err := l.greet(ctx, listed.PeerAddr)
 	return err == nil && reply.ID == listed.ID && reply.Run != run
 }
 

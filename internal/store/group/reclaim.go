@@ -32,6 +32,11 @@ func (h *Host) Reclaim(ctx context.Context, id ID, dir string, nodes []peer.ID) 
 	} else if !hasLostWrites(old, present) {
 		return nil
 	}
+	return h.KeepAsFork(id, dir)
+}
+
+// KeepAsFork does that whatever the replica has, as for a group that has no nodes any more.
+func (h *Host) KeepAsFork(id ID, dir string) error {
 	s := h.ensure(id)
 	return s.awaitJob(func() error {
 		f := s.newFork(SetAside)
