@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"time"
 
 	"tidewell/internal/app"
@@ -78,6 +79,19 @@ func (f *persistedFolders) users() (versions, commands []chan struct{}) {
 func (f *persistedFolders) hasNoUsers() bool {
 	versions, commands := f.users()
 	return len(versions)+len(commands) == 0
+}
+
+// veilPersisted keeps an image's other volumes out of its listings of /data, which it may serve or sweep. A command, which may be a backup, sees them.
+func (p *process) veilPersisted() (recall func()) {
+	if p.imageRoot == "" || p.source != string(app.Web) || p.in.spec.Veil == nil {
+		return func() {}
+	}
+	return p.in.spec.Veil(func(tid int) string {
+		if !p.cell.HasThread(tid) {
+			return ""
+		}
+		return path.Base(app.PersistedDir)
+	})
 }
 
 func (p *process) useFolders() {

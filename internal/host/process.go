@@ -80,6 +80,7 @@ type process struct {
 	listener   *link.Listener         // of a server
 	study      *study                 // nil unless booted
 	unguide    func()                 // recalls guideToScratch
+	unveil     func()
 
 	frozen      *capture.Frozen        // guarded by Instance.sleepMu
 	chores      sync.Map               // has the open connections from dialUnlessFrozen
@@ -143,6 +144,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
 		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)
 	}
+	proc.unveil = proc.veilPersisted()
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
@@ -296,6 +298,7 @@ func (p *process) close() {
 		p.cell.Close()
 		p.overlap.abandon()
 		p.unguide()
+		p.unveil()
 		p.closeDraft()
 		if p.pager != nil {
 			p.pager.Close() // it closes by itself too, but a Prune must find that done

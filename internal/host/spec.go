@@ -66,6 +66,8 @@ type Spec struct {
 	GuardFiles func(mayChange func(tid int, isNaming bool) bool) (recall func())
 	// GuideToScratch posts a volume.Guide at /data, for service.ScratchFolders. It may be nil.
 	GuideToScratch func(guide func(tid int, name string) bool) (recall func())
+	// Veil posts a volume.Veil at /data. It may be nil.
+	Veil func(veil func(tid int) string) (recall func())
 	// DataFileBytes returns the durable length of a file, by its path within /data. It may be nil if no image is of an earlier release.
 	DataFileBytes func(path string) (int64, error)
 	// MayRunOnOldest reports whether a node of the oldest level may yet run the stack. It does not block, and may be nil.

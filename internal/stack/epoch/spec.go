@@ -28,7 +28,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		LookUpAhead:       func(part app.Part, paths []string) { e.mounts[part].get().LookUpAhead(paths) },
 		CheckpointDue:     e.mounts[app.DB].churn.AwaitDue,
 		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
-		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post,
+		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post, Veil: e.mounts[app.Web].veils.Post,
 		DurableCache: e.Before.DurableCache, HasCacheVolume: e.hasCacheVolume, RecordCache: e.recordCache,
 		IsSuspended:    e.isSuspended,
 		MayRunOnOldest: e.mayRunOnOldest, RecordStart: e.recordStart,

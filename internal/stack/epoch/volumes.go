@@ -32,6 +32,7 @@ type lazyMount struct {
 	refusedAt  atomic.Pointer[time.Time] // when a disk last had no room for a write
 	guards     volume.Posts[volume.Guard]
 	guides     volume.Posts[volume.Guide]
+	veils      volume.Posts[volume.Veil]
 }
 
 func (l *lazyMount) quota() int64 {
@@ -91,7 +92,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		case app.DB:
 			opts.Overdraft, opts.SparedFolder, opts.Churn = service.PostgresOverdraft, service.WALFolder, &lazy.churn
 		case app.Web:
-			opts.Guards, opts.OweFlush = &lazy.guards, lazy.witness.Owe
+			opts.Guards, opts.Veils, opts.OweFlush = &lazy.guards, &lazy.veils, lazy.witness.Owe
 			opts.Detours = volume.Detours{Names: service.ScratchFolders, Dir: service.ScratchDir, Guides: &lazy.guides}
 			// Any app may come to depend on its files' device number; the servers do not.
 			opts.DeviceName = cmp.Or(e.Before.Sealed.Parts[part].DeviceName, string(e.ID))

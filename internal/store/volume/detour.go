@@ -16,6 +16,9 @@ type Detours struct {
 	Guides *Posts[Guide]
 }
 
+// A Veil returns a name that listings of the root leave out for the thread with that id, or "".
+type Veil = func(tid int) string
+
 // A Guide says whether the thread with that id takes the detour, and has then made the folder.
 type Guide = func(tid int, name string) bool
 

@@ -30,6 +30,12 @@ func nameOffset(name string) uint64 { return dotDotOffset + 1 + xxh3.HashString(
 
 // ReadDir serves a listing that it takes at offset 0, or when the handle has none.
 func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	var veiled []string
+	if in.NodeId == rootInode && f.opts.Veils != nil {
+		for veil := range f.opts.Veils.all {
+			veiled = append(veiled, veil(int(in.Pid)))
+		}
+	}
 	return f.view(in.NodeId, func(dir *node) (err error) {
 		listing := f.dirs[in.Fh]
 		if in.Offset == 0 || listing == nil {
@@ -39,7 +45,7 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 			f.keepListing(in.Fh, listing)
 		}
 		at := sort.Search(len(listing), func(i int) bool { return listing[i].Off > in.Offset })
-		for at < len(listing) && out.AddDirEntry(listing[at]) {
+		for at < len(listing) && (slices.Contains(veiled, listing[at].Name) || out.AddDirEntry(listing[at])) {
 			at++
 		}
 		return nil

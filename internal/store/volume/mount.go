@@ -42,6 +42,8 @@ type MountOptions struct {
 	UID int    // user and group that own every file
 	// Unlisted is a name that listings of the root leave out, so that no walk of the volume meets it.
 	Unlisted string
+	// Veils may be nil.
+	Veils *Posts[Veil]
 	// DeviceName, if not empty, gives the files the same device number as in every mount with that name.
 	DeviceName string
 	// SpareDeviceName, if not empty, stands in for a DeviceName that another mount on this machine has.

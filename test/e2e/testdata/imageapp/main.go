@@ -6,6 +6,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"path/filepath"
 )
 
 func main() {
@@ -17,6 +18,11 @@ func main() {
 		}
 		if r.URL.Path == "/append" {
 			_, _ = held.WriteString("+")
+		}
+		if r.URL.Path == "/data" {
+			names, _ := filepath.Glob("/data/*")
+			fmt.Fprint(w, names)
+			return
 		}
 		page, _ := os.ReadFile("page")
 		_, removed := os.Stat("removed")
