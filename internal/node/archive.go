@@ -39,6 +39,7 @@ func (n *node) newArchiver() error {
 			return api.ReadRoster(ctx, n.cluster.Directory)
 		},
 	})
+	n.archiver.Serve(n.cluster.Peers)
 	n.metrics.WatchArchive(n.archiver.Lag)
 	return nil
 }
@@ -51,8 +52,10 @@ func (n *node) archiveBases(id app.ID) ([]uint64, bool) {
 }
 
 // Pointed implements ledger.Hooks.
-func (h replicaHooks) Pointed(id app.ID) {
-	if h.node.archiver != nil {
-		h.node.archiver.Note(id)
+func (h replicaHooks) Pointed(id app.ID) { h.node.noteForArchive(id) }
+
+func (n *node) noteForArchive(id app.ID) {
+	if n.archiver != nil {
+		n.archiver.Note(id)
 	}
 }

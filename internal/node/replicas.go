@@ -57,6 +57,7 @@ func (n *node) checkReplica(_ context.Context, id app.ID) {
 
 func (n *node) replicaArrived(id app.ID) {
 	n.replicaAdded(id)
+	n.noteForArchive(id)
 	n.fetchBundles(n.ctx, id)
 	n.poolSoon(id)
 }
@@ -77,7 +78,11 @@ func (n *node) replicaRemoved(id app.ID) {
 
 func (n *node) replicasOf(id app.ID) []peer.ID { return n.stacks.Replicas(id) }
 
-func (n *node) tend(id app.ID) { n.stacks.Tend(n.ctx, id) }
+// tend follows a change of a stack's replicas, which may leave its uploads to this node.
+func (n *node) tend(id app.ID) {
+	n.noteForArchive(id)
+	n.stacks.Tend(n.ctx, id)
+}
 
 // onceWired returns a callback that waits, off the caller's goroutine, for the node to be whole.
 func (n *node) onceWired(callback func(app.ID)) func(app.ID) {

@@ -57,7 +57,7 @@ type Archiver struct {
 	storedFiles *expirable.LRU[string, []string] // the lenders of each bundle that was read back
 	savedRoster Roster                           // in case the store loses it
 	queued      chan struct{}
-	rosterAsked chan chan struct{} // each is closed after a try
+	rosterAsked chan rosterRequest
 	keyFits     atomic.Bool
 	wasLost     sync.Map // by peer.ID, as isFirstUp first found it
 
@@ -81,7 +81,7 @@ type progress struct {
 func New(opts Options) *Archiver {
 	return &Archiver{
 		Options: opts, stacks: map[app.ID]*progress{}, queued: make(chan struct{}, uploadsAtOnce),
-		storedFiles: expirable.NewLRU[string, []string](1<<16, nil, oldChainsStay), rosterAsked: make(chan chan struct{}),
+		storedFiles: expirable.NewLRU[string, []string](1<<16, nil, oldChainsStay), rosterAsked: make(chan rosterRequest),
 	}
 }
 
@@ -161,15 +161,20 @@ func (a *Archiver) isFirstUp(nodes []peer.ID) bool {
 func (a *Archiver) Note(id app.ID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.stacks[id] == nil {
-		a.stacks[id] = &progress{}
-	}
-	if p := a.stacks[id]; p.due.IsZero() {
+	if p := a.progressOf(id); p.due.IsZero() {
 		p.due = time.Now()
 		a.enqueue(id)
 	} else if p.dueAgain.IsZero() {
 		p.dueAgain = time.Now()
 	}
+}
+
+// progressOf needs mu.
+func (a *Archiver) progressOf(id app.ID) *progress {
+	if a.stacks[id] == nil {
+		a.stacks[id] = &progress{}
+	}
+	return a.stacks[id]
 }
 
 // enqueue needs mu.
@@ -186,8 +191,10 @@ func (a *Archiver) work(ctx context.Context) {
 			continue
 		}
 		state, err := a.Stacks.Peek(id)
-		if errors.Is(err, stack.ErrUnknown) || err == nil && !a.answersFor(id, state) {
+		if errors.Is(err, stack.ErrUnknown) {
 			p, err = progress{}, nil
+		} else if err == nil && !a.answersFor(id, state) {
+			p = a.lookOn(ctx, id, p.doubted)
 		} else if err == nil {
 			p.lacks = a.makeLatePoint(ctx, id, state, p.lacks)
 			began := time.Now()
@@ -202,6 +209,19 @@ func (a *Archiver) work(ctx context.Context) {
 	}
 }
 
+// lookOn is for a stack that another node uploads. If this one is asked for its status, it reads what the store has.
+func (a *Archiver) lookOn(ctx context.Context, id app.ID, isAsked bool) (p progress) {
+	if !isAsked {
+		return p
+	}
+	if objects, err := a.lineage.objectsOf(ctx, id); err == nil {
+		if newest, err := a.lineage.newestOf(ctx, id, objects); err == nil {
+			p.link = newest
+		}
+	}
+	return p
+}
+
 func (a *Archiver) take() (id app.ID, _ progress, found bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -211,9 +231,11 @@ func (a *Archiver) take() (id app.ID, _ progress, found bool) {
 	id, a.queue = a.queue[0], a.queue[1:]
 	p := a.stacks[id]
 	if p.dueAgain = (time.Time{}); p.doubted {
-		p.listed, p.doubted = time.Time{}, false
+		p.listed = time.Time{}
 	}
-	return id, *p, true
+	taken := *p
+	p.doubted = false
+	return id, taken, true
 }
 
 func (a *Archiver) finish(id app.ID, last head, lacks unpointed, err error) {
@@ -244,10 +266,12 @@ func (a *Archiver) Bases(id app.ID) []uint64 {
 	return nil
 }
 
-func (a *Archiver) noteSending(id app.ID, point ledger.Point) {
+// noteSending also shows what the store has, since the upload may take hours.
+func (a *Archiver) noteSending(id app.ID, stored link, point ledger.Point) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.stacks[id].sending = point.ID
+	stored.Release = app.Release{}
+	a.stacks[id].link, a.stacks[id].sending = stored, point.ID
 }
 
 // Lag returns how long the oldest point, roster or write that is late for a point has waited for this node.
@@ -277,16 +301,14 @@ func (a *Archiver) Status(id app.ID) (status app.Archived) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var stored ledger.Point
-	var lacks unpointed
-	if p := a.stacks[id]; p != nil {
-		if stored, lacks = p.point(), p.lacks; p.due.IsZero() && time.Since(p.listed) > lookEvery {
-			p.due, p.doubted = time.Now(), true
-			a.enqueue(id)
-		}
-		if err := cmp.Or(p.failure, lacks.refusal); err != nil {
-			status.Failure = err.Error()
-		}
+	p := a.progressOf(id)
+	stored, lacks := p.point(), p.lacks
+	if p.due.IsZero() && time.Since(p.listed) > lookEvery {
+		p.due, p.doubted = time.Now(), true
+		a.enqueue(id)
+	}
+	if err := cmp.Or(p.failure, lacks.refusal); err != nil {
+		status.Failure = err.Error()
 	}
 	if failpoint.Removed(failpoint.Upload) {
 		stored = state.History.Newest()

@@ -6,6 +6,8 @@ import (
 	"path"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"tidewell/internal/app"
 	"tidewell/internal/wait"
 )
@@ -27,16 +29,27 @@ func (l Lineage) revokedFolder() string { return path.Join(l.Name, "revoked") }
 
 // NoteStanding returns once a restore would give the stack that standing.
 func (a *Archiver) NoteStanding(ctx context.Context, id app.ID, standing app.Standing, applied uint64) error {
-	return a.saveOrder(ctx, func(l Lineage) string { return l.standingPath(id) }, standingNote{standing.Suspension, standing.AccountOrder, applied})
+	return a.saveOrder(ctx, Lineage{}.standingPath(id), standingNote{standing.Suspension, standing.AccountOrder, applied})
 }
 
 // NoteRevoked returns once Revoked has the mark.
 func (a *Archiver) NoteRevoked(ctx context.Context, mark string) error {
-	return a.saveOrder(ctx, func(l Lineage) string { return path.Join(l.revokedFolder(), mark) }, true)
+	return a.saveOrder(ctx, path.Join(Lineage{}.revokedFolder(), mark), true)
 }
 
-func (a *Archiver) saveOrder(ctx context.Context, name func(Lineage) string, value any) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), orderPatience)
+func (a *Archiver) saveOrder(ctx context.Context, name string, value any) error {
+	encoded, err := cbor.Marshal(value)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*orderPatience)
+	defer cancel()
+	o := order{name, encoded}
+	return a.orDeputy(ctx, a.saveOrderHere(ctx, o), orderCall, o)
+}
+
+func (a *Archiver) saveOrderHere(ctx context.Context, o order) error {
+	ctx, cancel := context.WithTimeout(ctx, orderPatience)
 	defer cancel()
 	for {
 		a.mu.Lock()
@@ -45,7 +58,7 @@ func (a *Archiver) saveOrder(ctx context.Context, name func(Lineage) string, val
 			if err := a.checkKey(ctx); err != nil {
 				return err
 			}
-			return lineage.save(ctx, name(lineage), value)
+			return lineage.save(ctx, path.Join(lineage.Name, o.Name), o.Value)
 		} else if !wait.For(ctx, stopPoll) {
 			return errors.New("the directory has not told this node the cluster's lineage")
 		}

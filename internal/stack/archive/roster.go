@@ -1,10 +1,10 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -14,11 +14,9 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
-	"tidewell/internal/format"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/route"
 	"tidewell/internal/front/token"
-	"tidewell/internal/peer"
 	"tidewell/internal/wait"
 )
 
@@ -62,11 +60,13 @@ func (u *Unread) Has(key string) bool {
 	return u != nil && (u.Shards.Has(directory.ShardOfKey(key)) || slices.Contains(u.Keys, key))
 }
 
+var errUnread = errors.New("the directory was read only in part")
+
 func (u *Unread) failure() error {
 	if u == nil {
 		return nil
 	}
-	return errors.New(u.Shards.Lacks("entries"))
+	return fmt.Errorf("%w: %s", errUnread, u.Shards.Lacks("entries"))
 }
 
 // inheritDestroyed returns the names that the directory has for destroyed stacks, as a shard does that was recovered from an old copy.
@@ -248,82 +248,4 @@ func (a *Archiver) checkKey(ctx context.Context) error {
 		return nil
 	}
 	return err
-}
-
-// keepers lists the nodes of all shards, since those of the first may be gone.
-func (a *Archiver) keepers() (nodes []peer.ID) {
-	for shard := range directory.Shard(directory.Shards) {
-		nodes = append(nodes, a.Cluster.Directory.Voters(shard)...)
-	}
-	return nodes
-}
-
-// keepRoster is the work of one node.
-func (a *Archiver) keepRoster(ctx context.Context) {
-	for pause := time.Duration(0); ; {
-		tried := make(chan struct{})
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		case tried = <-a.rosterAsked:
-		}
-		var saved Roster
-		var err error
-		began := time.Now()
-		if a.isFirstUp(a.keepers()) {
-			saved, err = a.saveRoster(ctx)
-		}
-		a.mu.Lock()
-		if pause = saved.pause(); err == nil {
-			a.rosterDue = time.Time{}
-		} else if a.rosterDue.IsZero() {
-			a.rosterDue = began
-			a.Logger.Warn("names, domains and tokens were not archived; it will be tried again", "error", err)
-		}
-		a.mu.Unlock()
-		close(tried)
-	}
-}
-
-func (a *Archiver) saveRoster(ctx context.Context) (Roster, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
-	defer cancel()
-	last, err := a.lineage.Roster(ctx)
-	if isLost(err) {
-		last = a.savedRoster
-	} else if err != nil {
-		return Roster{}, err
-	}
-	today := a.Clock.Now().UnixMilli() / oldChainsStay.Milliseconds()
-	tidies := a.savedRoster.UnixMS/oldChainsStay.Milliseconds() != today // at first, and then daily
-	var revoked []string
-	if tidies && a.savedRoster.UnixMS != 0 {
-		revoked, _ = a.lineage.Revoked(ctx) // or else they stay for another day
-	}
-	now, noted := a.Clock.Now(), a.Level() >= format.Six
-	roster, retired, err := a.Roster(ctx)
-	if last.UnixMS == 0 { // nothing could stand in for what was not read
-		err = cmp.Or(err, roster.Unread.failure())
-	}
-	if roster.UnixMS = now.UnixMilli(); noted && a.Level() >= format.Six {
-		roster.SinceMS = cmp.Or(last.SinceMS, roster.UnixMS)
-	}
-	if err == nil {
-		err = roster.inherit(last, retired)
-	}
-	if err != nil {
-		return Roster{}, err
-	}
-	if tidies {
-		a.sweep(ctx, a.lineage.Name, a.Clock.Earliest(oldChainsStay).Add(-oldChainsStay))
-		if err := a.lineage.save(ctx, path.Join(a.lineage.Name, "key-check"), true); err != nil {
-			return Roster{}, err
-		}
-	}
-	a.savedRoster = roster
-	if err = cmp.Or(a.lineage.save(ctx, a.lineage.rosterPath(), roster), roster.Unread.failure()); err == nil {
-		a.forgetRevoked(ctx, revoked)
-	}
-	return roster, err
 }

@@ -19,12 +19,7 @@ const (
 func (a *Archiver) SaveRosterNow(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
-	tried := make(chan struct{})
-	select {
-	case a.rosterAsked <- tried:
-		_ = wait.On(ctx, tried)
-	case <-ctx.Done():
-	}
+	_ = a.askForRoster(ctx, false) // the keeper logs its failure
 }
 
 // FinishUploads ends a node's stop. It waits for the points that are due by now, but not for a second try of any.

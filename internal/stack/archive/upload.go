@@ -68,7 +68,7 @@ func (a *Archiver) upload(ctx context.Context, id app.ID, last head) (head, erro
 	next, from := nextLink(last.link, state)
 	next.Continues, next.Nonce, next.Checked = continuedBy(next, found, state), state.Nonce, true
 	next.Suspended, next.AccountOrder = state.Suspended, state.AccountOrder
-	a.noteSending(id, next.point())
+	a.noteSending(id, last.link, next.point())
 	isNew := isAfter(next.point(), stored)
 	if isNew || stored.ID != 0 && next.point() == stored {
 		err = a.uploadFiles(ctx, next.Release.Bundle, a.Stacks.Replicas(id), isNew || scrubs || !found.Checked)

@@ -12,7 +12,7 @@ Status: fixed. Rank A.
 
 A salvage reads the stack's account before the copy can serve. If the directory does not answer, the stack is suspended until the verb's last step.
 
-**Cost.** Each takes one write to the store. While the store is away they act, and then fail after up to 5 s with a message that says so.
+**Cost.** Each takes one write to the store. While the store is away they act, and then fail after up to 10 s with a message that says so.
 
 **Left.** `recover` from a copy that lacks an app's own suspension ends it, like any other of the last writes.
 
