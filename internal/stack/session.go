@@ -41,7 +41,7 @@ type session struct {
 
 	suspending sync.Mutex // keeps a suspension from coming between a look at the state and the last seal
 
-	firing   sync.Mutex
+	firing   chan struct{} // holds a token during a claim. A mutex would stop the simulation's clock
 	wakes    sessionWakes
 	answered atomic.Bool                   // a pass is done
 	visited  atomic.Bool                   // one that was no noise is
@@ -75,7 +75,7 @@ func (p *spell) end(cause error) {
 }
 
 func (m *Manager) newSession(id app.ID, bid epoch.Bid) *session {
-	s := &session{manager: m, done: make(chan struct{})}
+	s := &session{manager: m, done: make(chan struct{}), firing: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancelCause(m.ctx)
 	s.Epoch, s.cancel = epoch.New(ctx, ties{s}, id, bid), cancel
 	return s

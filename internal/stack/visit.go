@@ -29,6 +29,7 @@ const (
 	ToFork    Purpose = "fork"
 
 	ToKeepHistory Purpose = "history"
+	ToRunSchedule Purpose = "schedule"
 )
 
 // Visit keeps a stack on this node, and awake, for an operator's verb. It belongs to one epoch.
@@ -47,6 +48,12 @@ func (m *Manager) Visit(ctx context.Context, id app.ID, purpose Purpose) (v Visi
 		return Visit{}, ErrSuspended
 	}
 	return v, err
+}
+
+// IsVacating reports whether the stack is about to be saved on an order, which may end a visit that begins now.
+func (m *Manager) IsVacating(id app.ID) bool {
+	s := m.session(id)
+	return s != nil && s.view().Phase == life.Vacating
 }
 
 // Leave must be called once.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 )
 
 func TestADueTimeThatWasForgottenIsNotCalledAgain(t *testing.T) {
@@ -20,6 +21,24 @@ func TestADueTimeThatWasForgottenIsNotCalledAgain(t *testing.T) {
 		}
 	}
 	require.False(t, s.MayHaveFired(minute(-100), minute(-100)), "a clock that ran ahead has been put right")
+}
+
+func TestAClockThatIsSetBackRepeatsNoTimeAndSkipsNone(t *testing.T) {
+	s, claimed := State{Level: format.Eight}, map[int64]bool{}
+	pass := func(from, to, step int64) {
+		for minute := from; minute < to; minute += step {
+			due := time.Unix(1_800_000_000+60*minute, 0)
+			if require.Equal(t, claimed[minute], s.MayHaveFired(due, due), minute); !claimed[minute] {
+				claimed[minute] = true
+				s.noteFired(due.Unix())
+			}
+		}
+	}
+	pass(0, 90, 3)
+	pass(510, 900, 1) // eight hours ahead
+	pass(1, 20, 3)
+	pass(420, 1000, 1)
+	require.LessOrEqual(t, len(s.FiredRuns), keptFires)
 }
 
 func TestOnlyATimeUnderTheCurrentReleaseWithNoClaimIsMissed(t *testing.T) {

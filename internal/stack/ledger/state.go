@@ -55,6 +55,8 @@ type State struct {
 	Unstarted bool    `cbor:"130,keyasint,omitempty" level:"6"`
 	FiredUnix []int64 `cbor:"12,keyasint,omitempty"` // not one high-water mark, which a wrong clock could push years ahead
 	Watch     Watch   `cbor:"54,keyasint,omitzero" level:"5"`
+	// FiredRuns has the times that FiredUnix has dropped, for a clock that is set back.
+	FiredRuns []Run `cbor:"620,keyasint,omitempty" level:"8"`
 
 	History History `cbor:"70,keyasint,omitzero" level:"5"`
 	Origin  Origin  `cbor:"80,keyasint,omitzero" level:"5"`

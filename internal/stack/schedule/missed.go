@@ -49,7 +49,7 @@ func (s *Scheduler) catchUp(id app.ID, schedules []app.Schedule) (done bool) {
 	ctx, cancel := context.WithTimeout(s.node, giveUpAfter)
 	defer cancel()
 	known, _ := s.stacks.Peek(id)
-	for _, due := range pastDueTimes(schedules, time.Now()) {
+	for _, due := range pastDueTimes(schedules, s.now()) {
 		if !known.MayHaveMissed(due) {
 			continue
 		}

@@ -30,7 +30,11 @@ const (
 	retryPause, longestPause = time.Second, time.Minute
 	// giveUpAfter bounds the tries to make a call.
 	giveUpAfter = 5 * time.Minute
+	// mostLead is more than two clocks differ that count as right.
+	mostLead = 2 * time.Minute
 )
+
+var errEarly = errors.New("that time has not come yet by the home's clock")
 
 // Scheduler fires the schedules of the stacks that have a replica on this node.
 type Scheduler struct {
@@ -91,8 +95,8 @@ func (s *Scheduler) Set(id app.ID, release app.Release) {
 
 // Run fires schedules until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
-	nextMinute := func() time.Time { return time.Now().Truncate(time.Minute).Add(time.Minute) }
-	for due := nextMinute(); wait.For(ctx, time.Until(due)); {
+	nextMinute := func() time.Time { return s.now().Truncate(time.Minute).Add(time.Minute) }
+	for due := nextMinute(); wait.For(ctx, due.Sub(s.now())); {
 		next := nextMinute()
 		s.mu.Lock()
 		for id, timetable := range s.byStack {
@@ -108,6 +112,9 @@ func (s *Scheduler) Run(ctx context.Context) {
 	}
 }
 
+// now is the time as the node's neighbours correct it.
+func (s *Scheduler) now() time.Time { return s.stacks.Clock.Now() }
+
 func dueAt(schedules []app.Schedule, due time.Time) (found []app.Schedule) {
 	for _, schedule := range schedules {
 		parsed, err := cron.ParseStandard(schedule.Cron) // checked by the deploy
@@ -119,6 +126,9 @@ func dueAt(schedules []app.Schedule, due time.Time) (found []app.Schedule) {
 }
 
 func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
+	if state, _ := s.stacks.Peek(id); state.Suspended != 0 { // it may be resumed before this replica's turn
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	s.persist(ctx, id, due, backupDelay, func(state ledger.State) bool {
@@ -165,16 +175,26 @@ func wakeFor(id app.ID) stack.Ask { return stack.Ask{ID: id, Wake: app.Web, Caus
 // between the claim and the call can lose it. The calls last as long as node does.
 func (s *Scheduler) fireHere(node, call context.Context, f firing) error {
 	id, due := f.ID, time.Unix(f.DueUnix, 0)
+	if due.Sub(s.now()) > mostLead { // the log would have forgotten its claim when its time comes
+		return errEarly
+	}
+	guest, err := s.enterForCommands(call, id, due)
+	if err != nil {
+		return err
+	}
 	pass, err := s.stacks.Admit(call, wakeFor(id))
 	if err != nil {
+		guest.leave()
 		return err
 	}
 	schedules, err := pass.ClaimDue(due, f.Late)
 	if len(schedules) == 0 {
 		pass.Done()
+		guest.leave()
 		return err
 	}
 	go func() {
+		defer guest.leave()
 		defer pass.Done()
 		var calls sync.WaitGroup
 		for _, line := range dueAt(schedules, due) {
@@ -183,7 +203,7 @@ func (s *Scheduler) fireHere(node, call context.Context, f firing) error {
 				var status string
 				var err error
 				if line.Command != "" {
-					status, err = s.run(node, id, line.Command)
+					status, err = s.run(node, guest, id, line.Command)
 				} else {
 					status, err = s.call(node, pass.Transport(), id, line.Path, due)
 				}

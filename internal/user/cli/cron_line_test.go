@@ -29,6 +29,18 @@ func TestACronLineEndsInAPathOrACommand(t *testing.T) {
 	}
 }
 
+func TestACronLineThatCouldMeanEitherIsRefused(t *testing.T) {
+	for _, work := range []string{"/jobs/bill # sends the invoices", "/app/job #x", "/jobs/bill now", "https://shop.example/x", "GET /x", "POST /x"} {
+		_, err := parseCronLine("0 3 * * * " + work)
+		require.ErrorContains(t, err, "a path or a command", work)
+		_, err = parseCronLine("0 3 * * * exec " + work)
+		require.NoError(t, err)
+	}
+	var said strings.Builder
+	describeSchedules(&[]app.Schedule{{Cron: "@daily", Path: "/a"}, {Cron: "@hourly", Command: "b c"}}, &said)
+	require.Regexp(t, "GET /a\n.*command b c\n", said.String())
+}
+
 func FuzzCronLines(f *testing.F) {
 	f.Add("0 3 * * * node job.js")
 	f.Fuzz(func(t *testing.T, line string) {

@@ -188,6 +188,7 @@ func release(ctx context.Context, api *client.Client, name string, change client
 		}
 		change.Began, change.Outset = begun.Began, begun.Outset
 	}
+	describeSchedules(change.Schedules, os.Stderr)
 	end, err := api.Deploy(ctx, name, change, os.Stderr)
 	if err != nil {
 		return err
