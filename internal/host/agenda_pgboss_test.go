@@ -12,7 +12,8 @@ import (
 // bossTables has what the node reads of pg-boss's. test/e2e runs the library itself.
 const bossTables = `CREATE SCHEMA "my ""jobs"; SET search_path = "my ""jobs";
 	CREATE TYPE job_state AS ENUM ('created', 'retry', 'active', 'completed');
-	CREATE TABLE job (name text DEFAULT 'mail', state job_state DEFAULT 'created', start_after timestamptz);
+	CREATE TABLE job (name text DEFAULT 'mail', state job_state DEFAULT 'created', start_after timestamptz, dead_letter text);
+	CREATE TABLE queue (name text, dead_letter text);
 	CREATE TABLE schedule (cron text, timezone text); CREATE TABLE version (version int); INSERT INTO version VALUES (24)`
 
 // bossScript logs in as pg-boss does.
@@ -92,4 +93,19 @@ func TestPGBossVouchesOnlyForLinesThatAreCalledWorkers(t *testing.T) {
 		})
 		require.Equal(t, reason, s.work())
 	}
+}
+
+func TestAJobThatNoWorkerTakesHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	sql := bossStack(s)
+	s.eval(bossScript)
+	sql(`INSERT INTO queue VALUES ('mail', 'failed'), ('failed', NULL), ('own', 'own');
+		INSERT INTO job VALUES ('failed', 'created', now() - '1 day'::interval, NULL), ('mail', 'created', now() + '1 hour', NULL),
+			('lost', 'created', now() - '1 day'::interval, NULL), ('mail', 'completed', now(), 'lost')`)
+	eventually(t, "dead letters keep nothing awake", func() bool { return s.work() == "" })
+	sql("INSERT INTO job VALUES ('own', 'created', now() - '1 day'::interval, 'own')")
+	outlook := s.db.current().readPGBoss(s.context(), unknownOwners)
+	require.Contains(t, outlook.Unforeseen, `overdue in the queue "own"`)
+	require.WithinDuration(t, time.Now().Add(time.Hour), outlook.Next, time.Minute)
 }

@@ -2,12 +2,16 @@ package host
 
 import (
 	"fmt"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/queues"
+	"tidewell/internal/host/service"
 )
 
 func TestAJobThatRQGetsAfterTheLastLookWakesItsStackAtOnce(t *testing.T) {
@@ -58,13 +62,26 @@ func TestJobsOfRQAndCeleryAreCounted(t *testing.T) {
 	}
 }
 
-// lockedStack has just been deployed, or booted, beside the lock of a scheduler that has died.
-func lockedStack(t *testing.T, isDeployed bool) *testStack {
+func (s *testStack) releaseWith(library string) app.Release {
+	next := s.nextRelease("green")
+	next.Schedulers = []string{library}
+	next.Workers = []app.Worker{{Name: "worker", Argv: shell("touch /tmp/begun; sleep infinity")}}
+	return next
+}
+
+// tunnel opens a connection to the cache that may be a worker's outside.
+func (s *testStack) tunnel() net.Conn {
+	conn, err := s.Dial(s.context(), app.Cache)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+// lockedStack has just been deployed, or booted, beside the lock of a scheduler that may be behind the tunnel.
+func lockedStack(t *testing.T, isDeployed bool) (_ *testStack, tunnel net.Conn) {
 	s := workerStack(t)
 	s.plant("SET rq:scheduler-lock:default 1 EX 61")
-	next := s.nextRelease("green")
-	next.Schedulers = []string{"django-rq"}
-	next.Workers = []app.Worker{{Name: "worker", Argv: shell("touch /tmp/begun; sleep infinity")}}
+	next, tunnel := s.releaseWith("django-rq"), s.tunnel()
 	if isDeployed {
 		s.deploy(next)
 	} else {
@@ -73,7 +90,7 @@ func lockedStack(t *testing.T, isDeployed bool) *testStack {
 	s.eval("1")
 	time.Sleep(time.Second)
 	require.False(t, s.workerHasBegun())
-	return s
+	return s, tunnel
 }
 
 func (s *testStack) workerHasBegun() bool {
@@ -85,26 +102,107 @@ func TestWorkersWaitForTheLockOfRQsScheduler(t *testing.T) {
 	for name, isDeployed := range map[string]bool{"deploy": true, "boot": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := lockedStack(t, isDeployed)
+			s, _ := lockedStack(t, isDeployed)
 			require.NoError(t, s.redis("PEXPIRE", "rq:scheduler-lock:default", 1).Err())
 			eventually(t, "the worker runs", s.workerHasBegun)
 		})
 	}
 	t.Run("not if it is renewed", func(t *testing.T) {
 		t.Parallel()
-		s := lockedStack(t, true)
+		s, _ := lockedStack(t, true)
 		eventually(t, "the worker runs", func() bool {
 			time.Sleep(300 * time.Millisecond)
 			require.NoError(t, s.redis("EXPIRE", "rq:scheduler-lock:default", 61).Err())
 			return s.workerHasBegun()
 		})
 	})
+	t.Run("not if nobody can hold it", func(t *testing.T) {
+		t.Parallel()
+		s, tunnel := lockedStack(t, false)
+		ends := time.Now().Add(time.Duration(s.redis("PTTL", "rq:scheduler-lock:default").Val().(int64)) * time.Millisecond)
+		require.NoError(t, tunnel.Close())
+		_, err := fmt.Fprintf(s.tunnel(), "AUTH %s %s\r\n", service.RedisReader, s.cache.readerPassword()) // as it tends a durable one
+		require.NoError(t, err)
+		eventually(t, "the worker runs", s.workerHasBegun)
+		require.Greater(t, time.Until(ends), time.Second)
+		require.Zero(t, s.redis("EXISTS", "rq:scheduler-lock:default").Val())
+	})
 	t.Run("not through a sleep", func(t *testing.T) {
 		t.Parallel()
-		s := lockedStack(t, true)
+		s, _ := lockedStack(t, true)
 		s.sleep()
 		eventually(t, "the worker runs", s.workerHasBegun)
 		require.Equal(t, FromImage, s.Part(app.Web).Origin)
 		require.EqualValues(t, 1, s.redis("EXISTS", "rq:scheduler-lock:default").Val())
+	})
+}
+
+func TestRQsWorkersWaitForAnOldVersionThatHasNoLock(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	request, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	s.deploy(s.releaseWith(app.RQ))
+	time.Sleep(time.Second)
+	require.False(t, s.workerHasBegun(), "the old scheduler may have lost its lock in a sleep")
+	require.NoError(t, request.Close())
+	eventually(t, "the worker runs", s.workerHasBegun)
+}
+
+func TestTheTasksOfDeadCeleryWorkersAreGivenBack(t *testing.T) {
+	t.Parallel()
+	for claimedAt, hasTunnel := range map[int64]bool{1: false, time.Now().Unix() - 60: true} {
+		s := workerStack(t)
+		later := time.Now().Add(time.Hour).Unix()
+		s.plant("SADD _kombu.binding.celery.pidbox x", fmt.Sprint("ZADD unacked_index ", max(claimedAt, 1e9), " dead ", later, " own"))
+		if hasTunnel {
+			s.tunnel()
+		}
+		s.mu.Lock()
+		s.release = s.releaseWith(app.Celery)
+		s.mu.Unlock()
+		s.crash(app.Web)
+		eventually(t, "the worker runs", s.workerHasBegun)
+		require.Equal(t, []any{float64(claimedAt), float64(later)}, s.redis("ZMSCORE", "unacked_index", "dead", "own").Val())
+	}
+}
+
+func TestOnlyRQsListsAndSortedSetsCanHideWork(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	read := func(commands ...string) queues.Outlook {
+		s.plant(append(commands, "SADD rq:queues rq:queue:a")...)
+		outlook, err := s.cache.readQueues(s.context(), queues.Workers{PortOwners: unknownOwners})
+		require.NoError(t, err)
+		return outlook
+	}
+	require.Empty(t, read("HSET rq:scheduler:name pid 1", "SET rq:clean_started_registry:a 1", "SADD rq:rl-keys k", "HSET rq:rl:k concurrency 1").Unforeseen)
+	require.Contains(t, read("ZADD rq:rl:k:rate_limited 1 job").Unforeseen, "does not know")
+	due := time.Now().Add(time.Hour).Truncate(time.Second)
+	outlook := read(fmt.Sprint("ZADD rq:scheduled:a 1 overdue ", due.Unix(), " later"))
+	require.Contains(t, outlook.Unforeseen, "overdue")
+	require.Equal(t, due, outlook.Next)
+}
+
+// celeryStandIn answers the node's questions as a worker does whose only periodic task was added to the defaults.
+const celeryStandIn = `const send = (to, ...words) => to.write("*" + words.length + "\r\n" + words.map(w => "$" + w.length + "\r\n" + w + "\r\n").join(""));
+	const [questions, replies] = [0, 1].map(() => require("net").connect(6379, "127.0.0.1"));
+	send(questions, "SUBSCRIBE", "/0.celery.pidbox");
+	questions.on("data", text => {
+		const body = /"body": "(.*?)"/.exec(text);
+		if (!body) return;
+		const asked = JSON.parse(atob(body[1]));
+		const answer = {stats: {pid: process.pid}, conf: asked.arguments.with_defaults ? {beat_schedule: {tick: {}}, retries: 7777} : {}}[asked.method] ?? [];
+		send(replies, "LPUSH", asked.reply_to.routing_key, JSON.stringify({body: btoa(JSON.stringify({one: answer}).replace("7777", "Infinity")), headers: {ticket: asked.ticket}}));
+	}); 0`
+
+func TestBeatsScheduleIsAskedForWithTheDefaults(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("SADD _kombu.binding.celery.pidbox x")
+	s.eval(celeryStandIn)
+	eventually(t, "beat is seen", func() bool {
+		outlook, err := s.cache.readQueues(s.context(), queues.Workers{PortOwners: unknownOwners, Titles: s.web.current().titles})
+		return err == nil && strings.Contains(outlook.Unforeseen, "Celery's beat")
 	})
 }

@@ -70,6 +70,7 @@ type process struct {
 	draftState
 
 	in         *Instance
+	made       time.Time
 	net        *network
 	cell       *sandbox.Cell
 	output     *outputPipe
@@ -139,7 +140,7 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	if p.isOfApp() {
 		output.adviseIn(in.log, advice.ForApp(advice.Place{Dir: p.Dir, OwnRoot: p.imageRoot != ""}))
 	}
-	proc := &process{program: p, in: in, net: network, cell: cell, output: output, dialled: map[chan struct{}]dialling{}, gone: make(chan struct{})}
+	proc := &process{program: p, in: in, made: time.Now(), net: network, cell: cell, output: output, dialled: map[chan struct{}]dialling{}, gone: make(chan struct{})}
 	proc.modules, proc.unguide = map[string]kept.Digest{}, func() {}
 	if p.HasScratchInHome() && in.spec.GuideToScratch != nil {
 		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)

@@ -66,17 +66,17 @@ An RQ worker asks for its scheduler's lock as it starts, and then [not for ten m
 
 | Option | Outcome |
 |---|---|
-| Start new workers once the old version has gone | Not built. A long job would hold them up for 35 s, and a crash leaves no version to wait for |
-| Delete the lock at a boot | Not built. It names only a pid, so its holder's death is a guess |
+| Start new workers once the old version has gone | Passed over at first, since a long job holds them up for 35 s. Added when [a lock proved nothing after a sleep](../bugs/fixed/two-rq-schedulers.md). That job held up the one worker anyway |
+| Delete the lock at a boot | Passed over at first, since it names only a pid. Added with a proof from Redis's clients: see [the bug](../bugs/open/crash-delays-rq-jobs.md) |
 | Start them at once, and again when the lock is free | Not built. It could cut a job off |
 | Read the lock, and start them once it is free | Chosen. With RQ 1.13, a job was 0.4 s late after `env set`, and 41 s after a kill, in one run each. Both took over 10 minutes before |
 
-The price is that [a crash holds up all jobs](../bugs/open/crash-delays-rq-jobs.md) for that minute, where those without a delay ran at once. A lock that is renewed while no old version runs is not waited for.
+A crash holds up all jobs for the 3 s in which the node watches the lock. One that is renewed while no old version runs is not waited for.
 
 A freeze ends the wait, since nothing would after the wake. That passed with a freeze and a thaw, but with a real sleep the workers never began: the folder that lets them start was root's, and an image has only the tenant's files.
 So any sleep within 0.1 s of a promotion could have stranded them. The folder is now the tenant's.
 
-A Celery countdown is not lost in a crash. It stays in `unacked`, which keeps the app awake, until a worker finds it older than `visibility_timeout`. Workers look as they start and then every 100 s.
+A Celery countdown is not lost in a crash. It stays in `unacked`, which keeps the app awake, until a worker finds it older than `visibility_timeout`. The node now [backdates it](../bugs/fixed/crash-delays-celery-tasks.md); the figures below are from before that. Workers look as they start and then every 100 s.
 With a timeout of 60 s and a countdown of 40 s, it ran once, 69 s late, with no visit and `--idle 3s`. The default hour was not waited for, and an undone rewind was not tried: it loads the same keys.
 
 ## A cron line's command
@@ -117,8 +117,8 @@ These queues are read too, if they are among the app's [direct dependencies](../
 
 | Queue | Read in | The app stays awake, and `status` says so, while |
 |---|---|---|
-| pg-boss 10.0 to 12.45 | Any schema of the database `app`, as the role `app` | A job runs or is overdue, also as a dead letter; a schedule was due in the last minute, or is not plain cron; the schema is of another version; pg-boss is not connected; a line that uses it has a name that does not begin with `worker` |
-| RQ 1.13 to 2.4, also by django-rq | The stack's Redis, if there is a worker line | A job runs, waits or is overdue; two workers run beside a scheduler; `rq cron` runs; a key under `rq:` is unknown, as rq-scheduler's are; the workers are under 10 s old |
+| pg-boss 10.0 to 12.45 | Any schema of the database `app`, as the role `app` | A job runs or is overdue, unless as a dead letter; a schedule was due in the last minute, or is not plain cron; the schema is of another version; pg-boss is not connected; a line that uses it has a name that does not begin with `worker` |
+| RQ from 1.13, also by django-rq | The stack's Redis, if there is a worker line | A job runs, waits or is overdue; two workers run beside a scheduler; `rq cron` runs; a list or sorted set under `rq:` is unknown, as rq-scheduler's are; the workers are under 10 s old |
 | Celery 5 | Its workers' answers, as to `celery inspect`, if there is a worker line and the broker is the stack's Redis | A task runs; a worker holds one for later, as with an ETA, a countdown or a retry; beat runs or has a schedule; a worker does not answer. So it is never woken for a task |
 
 Dependencies are read from `package.json`, `requirements.txt`, `pyproject.toml`, `Pipfile`, `Gemfile` and `go.mod`, in the app's folder or an image's working folder, and down to four levels below it. Those for development do not count, nor do hidden folders and those such as `node_modules`, `vendor`, `tests` and `examples`. Give a bare timer a line of its own: beside a queue that the node reads, it is not seen.

@@ -206,13 +206,13 @@ func TestRQsSchedulerOutlivesAReleaseAndACrash(t *testing.T) {
 	require.Less(t, awaitEnd(t, c, "rq", "released"), 5000)
 	c.Get(c.Live(), "rq", "/add?work=0&delay=20&name=crashed")
 	c.Owner("rq").Kill()
-	awaitEnd(t, c, "rq", "crashed")
+	require.Less(t, awaitEnd(t, c, "rq", "crashed"), 20_000, "the dead scheduler's lock would last for 41 s more")
 }
 
 func TestACeleryCountdownComesBackAfterACrash(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
-	c.Deploy("celery", pythonFolder(t, "celery", "", "worker: VISIBILITY=60 /usr/bin/python3 -m celery -A celery_jobs worker --concurrency 2"))
+	c.Deploy("celery", pythonFolder(t, "celery", "", "worker: VISIBILITY=3600 /usr/bin/python3 -m celery -A celery_jobs worker --concurrency 2"))
 	awaitLog(c, "celery", "worker is ready")
 	c.Get(c.Live(), "celery", "/add?work=0&delay=40&name=held")
 	awaitReason(c, "celery", "holds a task in its memory")

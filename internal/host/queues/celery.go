@@ -28,6 +28,7 @@ const (
 
 var (
 	celeryBeat    = regexp.MustCompile(`(?s)celery.*[\x00 ](beat|-B|--beat)([\x00 \]]|$)`)
+	pythonsNumber = regexp.MustCompile(`\b(Infinity|NaN)\b`) // which JSON lacks
 	errUnanswered = errors.New("it is busy, or takes no JSON")
 )
 
@@ -44,7 +45,7 @@ func (r *reader) celery(ctx context.Context) error {
 }
 
 func (r *reader) askCelery(ctx context.Context) error {
-	stats, err := inspect[struct{ PID int }](ctx, r, "stats")
+	stats, err := inspect[struct{ PID int }](ctx, r, "stats", "{}")
 	if err != nil || len(stats) == 0 {
 		return err
 	}
@@ -58,7 +59,7 @@ func (r *reader) askCelery(ctx context.Context) error {
 		r.Unforeseen = celeryHolds
 	}
 	for _, state := range []string{"scheduled", "reserved", "active"} {
-		tasks, err := inspect[[]struct{}](ctx, r, state)
+		tasks, err := inspect[[]struct{}](ctx, r, state, "{}")
 		switch {
 		case err != nil:
 			return err
@@ -69,14 +70,14 @@ func (r *reader) askCelery(ctx context.Context) error {
 			r.Unforeseen = celeryHolds
 		}
 	}
-	settings, err := inspect[beatSettings](ctx, r, "conf")
+	settings, err := inspect[beatSettings](ctx, r, "conf", `{"with_defaults": true}`) // add_periodic_task changes the default itself
 	if slices.ContainsFunc(settings, beatSettings.hasRules) || slices.ContainsFunc(r.workers.Titles(), celeryBeat.MatchString) {
 		r.Unforeseen = "the node cannot tell when the tasks of Celery's beat are due"
 	}
 	return err
 }
 
-// beatSettings are those that the app has changed, by whichever name.
+// beatSettings are a worker's, by whichever name.
 type beatSettings map[string]json.RawMessage
 
 var beatSetting = regexp.MustCompile(`(?i)beat_scheduler?$`)
@@ -97,9 +98,9 @@ type kombuMessage struct {
 }
 
 // inspect returns the answer of each worker that listens in this database.
-func inspect[Answer any](ctx context.Context, r *reader, method string) (answers []Answer, _ error) {
+func inspect[Answer any](ctx context.Context, r *reader, method, arguments string) (answers []Answer, _ error) {
 	ticket := rand.Text()
-	question := fmt.Sprintf(`{"method": %q, "arguments": {}, "ticket": %q, "reply_to": {"exchange": "", "routing_key": %q}}`, method, ticket, celeryReplies)
+	question := fmt.Sprintf(`{"method": %q, "arguments": %s, "ticket": %q, "reply_to": {"exchange": "", "routing_key": %q}}`, method, arguments, ticket, celeryReplies)
 	listeners, err := r.Publish(ctx, fmt.Sprintf("/%d.celery.pidbox", r.db), fmt.Sprintf(
 		`{"body": %q, "content-type": "application/json", "content-encoding": "utf-8", "headers": {"clock": 1},
 		"properties": {"body_encoding": "base64", "delivery_tag": %q, "delivery_info": {"exchange": "celery.pidbox", "routing_key": ""}}}`,
@@ -119,7 +120,7 @@ func inspect[Answer any](ctx context.Context, r *reader, method string) (answers
 			continue
 		}
 		var byWorker map[string]Answer
-		if json.Unmarshal(reply.Body, &byWorker) != nil || len(byWorker) != 1 {
+		if json.Unmarshal(pythonsNumber.ReplaceAll(reply.Body, []byte("0")), &byWorker) != nil || len(byWorker) != 1 {
 			return nil, fmt.Errorf("its answer to %q is not understood", method)
 		}
 		for _, answer := range byWorker {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
@@ -68,14 +67,8 @@ func countRQ(ctx context.Context, cache *redis.Client, add func(...*redis.IntCmd
 			return add(cache.LLen(ctx, key))
 		case kind == "scheduled", kind == "deferred", kind == "wip", key == ofRQScheduler:
 			return add(cache.ZCard(ctx, key))
-		case slices.Contains(rqRecords, kind):
-			return nil
 		}
-		shape, err := cache.Type(ctx, key).Result()
-		if shape == "list" || shape == "zset" {
-			return fmt.Errorf("the node does not know RQ's key %.60q", key)
-		}
-		return err
+		return checkRQKey(ctx, cache, key)
 	})
 }
 

@@ -20,7 +20,9 @@ var otherDatabase = regexp.MustCompile(`(?m)^db([1-9]\d?):`)
 // eachDatabase visits the first, and then those that have keys.
 func eachDatabase(ctx context.Context, access cacheconn.Access, visitNumbered func(_ *redis.Client, db int) error) error {
 	const others = 15
-	visit := func(cache *redis.Client) error { return visitNumbered(cache, access.DB) }
+	visit := func(cache *redis.Client) error {
+		return survive(func() error { return visitNumbered(cache, access.DB) })
+	}
 	if err := access.Use(ctx, visit); err != nil {
 		return err
 	}

@@ -28,16 +28,20 @@ const bossSchemas = `SELECT quote_ident(nspname) FROM pg_type t JOIN pg_namespac
 	WHERE typname = 'job_state' AND typtype = 'e' AND (SELECT count(*) FROM pg_class
 		WHERE relname IN ('job', 'schedule', 'version') AND relnamespace = n.oid AND relkind IN ('r', 'p')) = 3`
 
-// bossJobs has one snapshot, so that no job slips between two states.
-const bossJobs = `SELECT DISTINCT ON (1) state = 'active', left(name, 60), ceil(extract(epoch FROM least(greatest(start_after, 'epoch'), '5000-01-01')) * 1000)
-	FROM ((SELECT * FROM %[1]s.job WHERE state = 'active' LIMIT 1) UNION ALL (SELECT * FROM %[1]s.job WHERE state < 'active' ORDER BY start_after LIMIT 1)) jobs`
+// bossJobs has one snapshot, so that no job slips between two states. A dead letter that no worker has taken in time waits for a person.
+const bossJobs = `SELECT kind, left(name, 60), ceil(extract(epoch FROM least(greatest(start_after, 'epoch'), '5000-01-01')) * 1000) FROM (
+	(SELECT 'running' AS kind, name, start_after FROM %[1]s.job WHERE state = 'active' LIMIT 1)
+	UNION ALL (SELECT 'next', name, start_after FROM %[1]s.job WHERE state < 'active' AND start_after > now() - %[2]s ORDER BY start_after LIMIT 1)
+	UNION ALL (SELECT 'overdue', name, start_after FROM %[1]s.job WHERE state < 'active' AND start_after <= now() - %[2]s AND (state = 'retry'
+		OR name NOT IN (SELECT dead_letter FROM %[1]s.queue WHERE dead_letter <> name)
+		AND name NOT IN (SELECT DISTINCT dead_letter FROM %[1]s.job WHERE dead_letter <> name)) LIMIT 1)) jobs`
 
 // Query returns up to so many rows of that width from the stack's database, or fails.
 type Query func(sql string, width, most int) ([][]string, error)
 
 // ReadPGBoss looks at pg-boss's tables in every schema. Its Takers may only be senders: their queries are alike.
 func ReadPGBoss(query Query, portOwners func() map[int][]int) (found Outlook) {
-	if err := found.readBoss(query, portOwners); err != nil {
+	if err := survive(func() error { return found.readBoss(query, portOwners) }); err != nil {
 		found.Unforeseen = "the node cannot read pg-boss's jobs (" + err.Error() + ")"
 	}
 	return found
@@ -75,15 +79,18 @@ func (o *Outlook) readBossSchema(query Query, schema string) error {
 	if version, _ := strconv.Atoi(text); version < oldestBossSchema || version > newestBossSchema {
 		return fmt.Errorf("its schema has version %.20q, and the node knows %d to %d", text, oldestBossSchema, newestBossSchema)
 	}
-	jobs, err := query(fmt.Sprintf(bossJobs, schema), 3, 2)
+	jobs, err := query(fmt.Sprintf(bossJobs, schema, fmt.Sprintf("interval '%.0f s'", abandonedAfter.Seconds())), 3, 3)
 	if err != nil {
 		return err
 	}
 	for _, job := range jobs {
-		if dueMilli, _ := strconv.ParseFloat(job[2], 64); job[0] == "t" {
+		switch dueMilli, _ := strconv.ParseFloat(job[2], 64); job[0] {
+		case "running":
 			o.Running = "a pg-boss job is running"
-		} else {
-			o.noteWaiting(app.PGBoss, job[1], timeOf(dueMilli))
+		case "next":
+			o.noteTime(timeOf(dueMilli))
+		default:
+			o.noteOverdue(app.PGBoss, job[1])
 		}
 	}
 	rules, err := query(fmt.Sprintf("SELECT DISTINCT left(cron, %d), left(timezone, 100) FROM %s.schedule", maxRuleBytes+1, schema), 2, maxRules)

@@ -33,3 +33,8 @@ func FuzzBossRules(f *testing.F) {
 		require.True(t, due.IsZero() || due.After(now.Add(-clockChange)))
 	})
 }
+
+func TestAPanicOverWhatWasReadKeepsTheAppAwake(t *testing.T) {
+	outlook := ReadPGBoss(func(string, int, int) ([][]string, error) { return [][]string{{}}, nil }, nil)
+	require.Contains(t, outlook.Unforeseen, "has failed over what it read")
+}

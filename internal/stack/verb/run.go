@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/host"
 	"tidewell/internal/stack"
 )
@@ -23,7 +24,13 @@ func Run(ctx context.Context, v stack.Visit, spec host.RunSpec) (int, error) {
 	}
 	spec.Stdout, spec.Stderr = v.Gated(ctx, spec.Stdout), v.Gated(ctx, spec.Stderr)
 	asked := time.Now()
-	spec.Starting = func() { v.CommandStarts(instance, asked) }
+	spec.Starting = func() {
+		v.CommandStarts(instance, asked)
+		if !v.State().Unstarted { // an app that has no image is not woken otherwise
+			instance.WakeForQueues(app.DB)
+			instance.WakeForQueues(app.Cache)
+		}
+	}
 	status, err := instance.Run(ctx, spec)
 	if err != nil {
 		return 0, err

@@ -1,10 +1,13 @@
-# A new job of a Sidekiq behind a proxy can be frozen with no wake.
+# A new job of a Sidekiq behind a proxy could be frozen with no wake.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
-**Cause.** Behind a proxy the node cannot tell whose connection waits, so another client that waits on a list [passes for an idle thread](../fixed/sidekiq-job-hidden.md) until Sidekiq's next heartbeat.
-If that client is a worker of another queue, it now [keeps the stack awake](../../design/timed-work.md) itself. One in the server's process does not.
+**Found by** the model that fixed [the same without a proxy](../fixed/sidekiq-job-hidden.md).
 
-**Meanwhile.** An `awake-until` file holds sleep off.
+**Cause.** Behind a proxy the node cannot tell whose connection waits, so another client that waits on a list passed for an idle thread until Sidekiq's next heartbeat.
 
-**Tests.** `TestAnotherProcessDoesNotPassForAnIdleSidekiqThread` shows that such a client counts.
+**Fix.** If Sidekiq has no connection of its own and another process's is counted, the app stays awake, and `status` says why.
+
+**Cost.** Such an app sleeps only with `--sleep-anyway`.
+
+**Test:** `TestAnotherProcessDoesNotPassForAnIdleSidekiqThread` in `internal/host`.
