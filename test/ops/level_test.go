@@ -2,10 +2,7 @@ package ops
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,18 +66,22 @@ func TestADrainNamesTheNodeThatIsTooOldAndEndsOnceItIsUpgraded(t *testing.T) {
 	c.Deploy("hello", harness.NodeApp(t, nil), "--no-start", "--overlap")
 	c.Tidewell("drain", old.Name, "--undo")
 
-	progress, err := os.Create(filepath.Join(c.Dir, "progress"))
-	require.NoError(t, err)
-	defer progress.Close()
-	drain := c.Command("drain", c.Nodes[2].Name)
-	drain.Stderr = progress
-	require.NoError(t, drain.Start())
-	c.Eventually("the drain to say why it waits", func() bool {
-		said, _ := os.ReadFile(progress.Name())
-		return strings.Contains(string(said), "upgrade "+old.Name)
-	})
+	drained := c.Nodes[2]
+	awaitListed := func(what string, is func(client.Node) bool) {
+		c.Eventually(what, func() bool {
+			nodes, _ := c.API(drained).Nodes(c.Context(), client.NodeQuery{Paging: client.Paging{Prefix: old.Name}})
+			return len(nodes) == 1 && is(nodes[0])
+		})
+	}
+	awaitListed("the old node takes replicas", func(n client.Node) bool { return n.State == "up" })
+	said, err := c.Command("drain", drained.Name).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(said), "upgrade "+old.Name)
+	require.Contains(t, c.Status("hello").Replicas, drained.Name)
+
 	upgrade(old)
-	require.NoError(t, drain.Wait())
+	awaitListed("it is upgraded", func(n client.Node) bool { return n.State == "up" && n.Level == int(format.Current) })
+	c.Tidewell("drain", drained.Name)
 	require.Contains(t, c.Status("hello").Replicas, old.Name)
 }
 

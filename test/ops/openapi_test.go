@@ -152,7 +152,7 @@ func TestAControlPanelNeedsOnlyTheOpenAPIFile(t *testing.T) {
 		`GET /v1/accounts;GET /v1/top?by=cpu;GET /v1/wakes?app=shop;GET /v1/audit;GET /metrics;GET /v1/forks?tails=true;GET /v1/stranded;POST /v1/stranded/recover`,
 		`POST /v1/tokens {"name": "ci", "apps": ["blog"]};GET /v1/tokens;GET /v1/tokens?partial=true;DELETE /v1/tokens/ci`,
 		`POST /v1/archive/list {"own_too": true};POST /v1/archive/tokens {"own_too": true}`,
-		"POST /v1/nodes/SPARE/prepare-reboot;POST /v1/nodes/SPARE/drain;DELETE /v1/nodes/SPARE/drain",
+		"POST /v1/nodes/SPARE/prepare-reboot;DELETE /v1/nodes/SPARE/prepare-reboot;POST /v1/nodes/SPARE/drain;DELETE /v1/nodes/SPARE/drain",
 	}, ";"), "SPARE", spare.Name), ";") {
 		p.do("%s", call)
 	}

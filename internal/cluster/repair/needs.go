@@ -22,12 +22,12 @@ type Needs struct {
 	Postgres int // the major version
 }
 
-// lackedBy returns what a node is known to lack, or "".
+// lackedBy says what a node is known to lack, and what to do about it. Else it returns "".
 func (needs Needs) lackedBy(n member.Node) string {
 	if max(n.Level, format.Oldest) < needs.Level {
-		return fmt.Sprint("a Tidewell of format level ", needs.Level)
+		return fmt.Sprintf("format level %d: upgrade %s", needs.Level, n.Name)
 	} else if needs.Postgres != 0 && n.Postgres.Lacks(app.MajorsOf(needs.Postgres)) {
-		return fmt.Sprint("PostgreSQL ", needs.Postgres)
+		return fmt.Sprintf("PostgreSQL %d: install postgresql-%[1]d on every node", needs.Postgres)
 	}
 	return ""
 }
