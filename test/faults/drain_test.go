@@ -17,11 +17,17 @@ func TestCallsThatADrainOvertakesFindTheNewHome(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Faults: true, Nodes: 4})
 	a := deployTenant(t, c, "tally", c.Nodes[0])
-	for _, verb := range [][]string{{"env", "set", a.name, "LABEL=second"}, {"run", a.name, "true"}} {
+	for _, verb := range [][]string{{"deploy"}, {"run", a.name, "true"}} {
 		home := a.owner()
 		arrived := c.Arm(home, "api.at-home", "wait")
-		call := c.Command(verb...)
-		await := inBackground(func() error { return call.Run() })
+		call := c.Command(verb...).Run
+		if api := c.API(c.Live()); verb[0] == "deploy" { // env set would be caught earlier, as it reads the releases
+			call = func() error {
+				_, err := api.Deploy(c.Context(), a.name, client.Change{SetEnv: map[string]string{"LABEL": "second"}}, nil)
+				return err
+			}
+		}
+		await := inBackground(call)
 		arrived.Await()
 		c.Tidewell("drain", home.Name)
 		arrived.Release()

@@ -12,6 +12,6 @@ Status: fixed. Rank B.
 
 **Cost.** Such a boot reads the whole release, and waits up to a second for that. A longer check goes on beside it, since requests wait only 5 s. It was not timed.
 
-**Left.** [Damage between two checks](../fixed/damaged-release-is-served.md).
+**Left.** [Damage between two checks](../open/damaged-release-is-served.md).
 
 **Test.** `TestDamageThatStopsNoBootIsMendedAtOne`.
