@@ -86,7 +86,7 @@ func (p *part) revise(ctx context.Context, proc *process) (_ image.Ref, bytes in
 	if proc.isOver || proc.isBuilt || proc.leaving() {
 		return image.Ref{}, 0, nil
 	}
-	ref, bytes, err := capture.Draft(alive, proc.cell.Init, proc.pager, capture.SaveOptions{
+	ref, bytes, err := capture.Draft(image.WithProgress(alive, image.ProgressOf(ctx)), proc.cell.Init, proc.pager, capture.SaveOptions{
 		Dir: p.imageDir(), Image: p.imageOptions(), Keeping: p.in.host.keeping(proc.program), Draft: &proc.draft,
 	})
 	if err != nil && proc.leaving() {

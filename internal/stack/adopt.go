@@ -32,10 +32,7 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 	if err != nil {
 		return err
 	}
-	m.Keeper.Prefer(id, to)
-	m.note(id, func(n *notes) { n.moving = true })
-	defer m.note(id, func(n *notes) { n.moving = false })
-	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, Members: members.Index})
+	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, To: to, Members: members.Index})
 	if errors.Is(err, life.ErrGuests) {
 		return fmt.Errorf("%w: %w", ErrSleepCancelled, err)
 	} else if err != nil {

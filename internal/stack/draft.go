@@ -21,15 +21,20 @@ const (
 	// A rest of up to smallRestBytes is copied beside the tear-down, and gets copyPatience beyond that.
 	smallRestBytes, copyPatience = 64 << 20, 500 * time.Millisecond
 	mostRounds                   = 8
-	// Stacks with up to leavingBytes in all are drafted at once. More would share the disk with the last copies, for which requests are held.
-	// See journal/design/what-a-roll-waits-for.md.
-	leavingBytes = 3 << 29
 )
 
 // draft fails only by leaving more to the save. Its drafts last until ctx ends.
 func (s *session) draft(ctx context.Context, d life.Draft) {
-	m, instance := s.manager, s.Running()
-	if instance == nil || !hasRoomForDrafts(instance, m.ownDiskFree()) {
+	m, instance, end := s.manager, s.Running(), time.Now().Add(d.Within)
+	if d.To != 0 {
+		m.Keeper.Prefer(s.ID, d.To)
+	}
+	if instance == nil {
+		return
+	}
+	resident := instance.ResidentBytes()
+	defer s.awaitTurnToLeave(ctx, resident, patienceForTurn(resident, d.Within))()
+	if !hasRoomForDrafts(instance, m.ownDiskFree()) {
 		return
 	}
 	s.drafting.Store(true)
@@ -42,17 +47,29 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 			m.Keeper.Prefer(s.ID, takers[0])
 		}
 	}()
-	// What the first round writes is needed in any case. All else must leave time for a standby that proves too slow.
-	needed, cancel := context.WithTimeout(ctx, d.Within)
+	// All that a draft stores may change again, so the save and its copy must still fit when it has ended.
+	start, left := time.Now(), time.Until(end)
+	optional, cancel := context.WithTimeout(ctx, left/2)
 	defer cancel()
-	optional, cancel := context.WithTimeout(ctx, d.Within/2)
+	first, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	s.awaitTurnToLeave(ctx, instance.ResidentBytes(), d.Within/4)
-	for round, lastBytes, writing := 1, int64(0), needed; round <= mostRounds && writing.Err() == nil; round, writing = round+1, optional {
+	if d.IsLastChance {
+		first, cancel = unlessLate(optional, start.Add(left/3))
+		defer cancel()
+	}
+	push := func(drafted host.Drafted, to peer.ID) error {
+		if !d.IsLastChance {
+			return m.Standby.PushDraft(optional, s.ID, drafted, to)
+		}
+		sending, cancel := unlessLate(optional, start.Add(left/2)) // a copy that is cut is lost
+		defer cancel()
+		return m.Standby.PushDraft(sending, s.ID, drafted, to)
+	}
+	for round, lastBytes, writing := 1, int64(0), first; round <= mostRounds && writing.Err() == nil; round, writing = round+1, optional {
 		var refused atomic.Bool
 		began := time.Now()
 		bytes, err := instance.Draft(writing, func(drafted host.Drafted) {
-			if len(takers) > 0 && m.Standby.PushDraft(optional, s.ID, drafted, takers[0]) != nil {
+			if len(takers) > 0 && push(drafted, takers[0]) != nil {
 				refused.Store(true)
 			}
 		})
@@ -76,24 +93,6 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 			return
 		}
 	}
-}
-
-// awaitTurnToLeave goes on without one after patience. The turn ends with the attempt, or after the tear-down and its copy.
-func (s *session) awaitTurnToLeave(attempt context.Context, bytes int64, patience time.Duration) {
-	waiting, cancel := context.WithTimeout(attempt, patience)
-	defer cancel()
-	turns, bytes := s.manager.leaving, min(bytes, leavingBytes)
-	if s.hasTurn.Load() || turns.Acquire(waiting, bytes) != nil {
-		return
-	}
-	s.hasTurn.Store(true)
-	context.AfterFunc(attempt, func() {
-		if s.Context().Err() != nil {
-			<-s.done
-		}
-		s.hasTurn.Store(false)
-		turns.Release(bytes)
-	})
 }
 
 // copyBesideTearDown sends the sealed images after their drafts, and then the held requests. What end cuts short is left to the Keeper,

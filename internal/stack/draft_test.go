@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewell/internal/stack/epoch"
+	"tidewell/internal/stack/standby"
 )
 
 func TestRoundsGoOnOnlyWhileTheyShrink(t *testing.T) {
@@ -24,7 +25,7 @@ func TestRoundsGoOnOnlyWhileTheyShrink(t *testing.T) {
 func TestLargeStacksLeaveInTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const patience, large = time.Minute, leavingBytes * 2 / 3
-		m := &Manager{ctx: t.Context(), leaving: semaphore.NewWeighted(leavingBytes)}
+		m := &Manager{ctx: t.Context(), leaving: semaphore.NewWeighted(leavingBytes), Keeper: &standby.Keeper{}}
 		newSession := func() *session {
 			s := m.newSession("shop.1", epoch.Bid{})
 			t.Cleanup(func() { close(s.done) })
@@ -47,5 +48,19 @@ func TestLargeStacksLeaveInTurns(t *testing.T) {
 		second.cancel(nil)
 		time.AfterFunc(time.Second, func() { close(second.done) })
 		require.Equal(t, time.Second, waitOf(t.Context(), newSession(), large), "the turn outlasts the seal")
+	})
+}
+
+func TestSmallStacksLeaveAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &Manager{ctx: t.Context(), leaving: semaphore.NewWeighted(leavingBytes), Keeper: &standby.Keeper{}}
+		began := time.Now()
+		for range 3 * leavingAtOnce() {
+			s := m.newSession("shop.1", epoch.Bid{})
+			s.awaitTurnToLeave(s.Context(), 1<<20, time.Minute)
+			time.AfterFunc(time.Second, func() { s.cancel(nil); close(s.done) })
+		}
+		require.Equal(t, 2*time.Second, time.Since(began))
+		time.Sleep(2 * time.Second)
 	})
 }

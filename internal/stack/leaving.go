@@ -134,7 +134,7 @@ func (m *Manager) HandsOver(ctx context.Context, id app.ID, replicas []peer.ID) 
 }
 
 func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (bool, error) {
-	if m.notesOn(id).moving && !m.closing.Load() { // a move keeps to the usual deadline
+	if m.viewOf(id).Moves { // a move keeps to the usual deadline
 		return false, nil
 	} else if s := m.session(id); s != nil {
 		if s.wakesHandedImages() {

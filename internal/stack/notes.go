@@ -8,7 +8,6 @@ type notes struct {
 	headStart    *headStart
 	calls        *[]app.Call // replaced, never changed
 	outdated     *[]app.Part // see NoteOutdated
-	moving       bool        // see MoveTo
 	expected     bool        // it has had a head start in this sleep
 	awaitsQuorum bool        // its last claim is or was slow, and nothing shows that to be this node's fault
 	prepared     uint64      // the epoch that was saved for a reboot

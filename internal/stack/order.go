@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
@@ -47,7 +48,7 @@ func (m *Manager) Sleep(ctx context.Context, id app.ID) error {
 func (v Visit) Sleep(ctx context.Context, order Order) error {
 	ordered := life.Order{Stop: len(order.Stop) > 0}
 	if ordered.Stop {
-		defer v.user.StopOnly(order.Stop)()
+		ordered.Spared = slices.DeleteFunc(slices.Clone(app.Parts), func(part app.Part) bool { return slices.Contains(order.Stop, part) })
 	}
 	if order.Insist {
 		ordered.Force, ordered.Draft = life.Insist, true

@@ -149,6 +149,15 @@ func (m *Manager) phase(id app.ID) life.Phase {
 	return life.Asleep
 }
 
+func (m *Manager) viewOf(id app.ID) (view life.View) {
+	if r := m.resident(id); r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		view = r.life.View()
+	}
+	return view
+}
+
 // awaitPhaseAfter returns once the stack is in another phase, or ctx has ended.
 func (m *Manager) awaitPhaseAfter(ctx context.Context, id app.ID, phase life.Phase) {
 	r := m.lock(id)

@@ -175,6 +175,7 @@ func (t ties) DiskIsFull() bool                       { return t.s.manager.Pace.
 func (t ties) IsAlone() bool                          { return len(t.s.manager.otherReplicas(t.s.ID)) == 0 }
 func (t ties) KeepsImagesForReboot() bool             { return t.s.manager.keepsImagesForReboot() }
 func (t ties) ExpectsReboot() bool                    { return t.s.manager.ExpectsReboot() }
+func (t ties) WasHandedOver() bool                    { return t.s.handedOver }
 func (t ties) End(cause error)                        { t.s.end(cause) }
 func (t ties) GiveUp(cause error)                     { t.s.giveUp(cause) }
 

@@ -58,14 +58,13 @@ func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.
 		return err
 	}
 	if s := m.session(id); s != nil && stop != nil {
-		defer s.StopForRoom(*stop)()
 		defer func() {
 			if lost := s.LostKeys(); lost != nil {
 				m.Logger.Warn("stack leaves a short disk without its cache's keys", "stack", id, "error", lost)
 			}
 		}()
 	}
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, Stop: stop != nil, UnlessFull: true})
+	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, Stop: stop != nil, ForRoom: stop, UnlessFull: true})
 }
 
 // RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.

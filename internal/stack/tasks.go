@@ -121,7 +121,7 @@ func (s *session) save(ctx context.Context, save life.Save) error {
 		ctx = host.WithPatience(ctx)
 	}
 	s.OnlyNoise.Store(save.AfterNoise)
-	err := s.Save(ctx, save.Stop, save.Hurried)
+	err := s.Save(ctx, save)
 	if err != nil && (save.Unasked || save.Hurried) && ctx.Err() == nil {
 		s.manager.Logger.Warn("stack could not be saved", "stack", s.ID, "error", err)
 	}

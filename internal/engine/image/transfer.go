@@ -72,10 +72,18 @@ func (img *Image) send(ctx context.Context, peer io.ReadWriter) error {
 	if !ok {
 		return errMalformed
 	}
+	progress := ProgressOf(ctx)
+	for _, s := range lacking {
+		progress.Expect(uint64(s.End - s.Start))
+	}
 	if tag == recordsTag {
-		err = img.eachRecord(ctx, lacking, func(_ BlockID, record []byte) error { return queueMessage(w, record) })
+		err = img.eachRecord(ctx, lacking, func(_ BlockID, record []byte) error {
+			progress.Did(1)
+			return queueMessage(w, record)
+		})
 	} else {
 		err = img.eachPage(ctx, pace.Background, lacking, func(id BlockID, page []byte) error {
+			progress.Did(1)
 			sum := checksum(id, page)
 			_, _ = w.Write(page) // a failure sticks
 			_, err := w.Write(sum[:])

@@ -169,7 +169,7 @@ func firstPages(ranges []pageRange, most uint64) []pageRange {
 
 // writePieces adds the pieces to m, reading and storing the changed ones unless they are among those written.
 func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piece, m *image.Memory, written map[uint64]image.BlockID) error {
-	rest := pieces
+	rest, progress := pieces, image.ProgressOf(ctx)
 	addUnchangedBefore := func(page uint64) {
 		for ; len(rest) > 0 && rest[0].End <= page; rest = rest[1:] {
 			if p := rest[0]; p.id != 0 {
@@ -178,6 +178,7 @@ func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piec
 		}
 	}
 	err := src.reader.each(ctx, pieces, func(page uint64, content []byte) (err error) {
+		progress.Did(1)
 		addUnchangedBefore(page)
 		if isZero(content) {
 			return nil

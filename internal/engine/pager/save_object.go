@@ -48,6 +48,7 @@ func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m 
 		}
 	}
 	addFilledBefore(allPages.End)
+	image.ProgressOf(ctx).Expect(plan.changedPages())
 	pieces, err := src.sift(ctx, w, plan.pieces)
 	if err != nil {
 		return 0, err

@@ -16,10 +16,10 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/failpoint"
 	"tidewell/internal/front/upstream"
-	"tidewell/internal/host"
 	"tidewell/internal/host/service"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack/ledger"
+	"tidewell/internal/stack/life"
 	"tidewell/internal/stack/usage"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/volume"
@@ -63,14 +63,12 @@ type Epoch struct {
 	tenure    *ledger.Tenure
 
 	calledOut  atomic.Bool // the stack has opened a connection or sent a query, so answers may come at any time
-	stopping   atomic.Bool // the save that is under way stops the parts
 	forReboot  atomic.Bool // the latest save is to keep the cache's keys
 	sparing    atomic.Bool // see sparesKeys
 	pointIsDue atomic.Bool // followWrites runs
 
-	spared    atomic.Pointer[[]app.Part]    // see StopOnly
-	forRoom   atomic.Pointer[host.RoomStop] // see StopForRoom
-	clockLead atomic.Int64                  // a time.Duration, as checkClock last found it
+	saving    atomic.Pointer[life.Save] // that is under way
+	clockLead atomic.Int64              // a time.Duration, as checkClock last found it
 
 	mu        sync.Mutex    // guards the fields below
 	instance  Instance      // nil until something must run

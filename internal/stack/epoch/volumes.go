@@ -19,6 +19,9 @@ import (
 	"tidewell/internal/store/volume"
 )
 
+// formerHomesExit is how long a large app may take to end on a home that has handed it over. On the same machine it holds the device until then.
+const formerHomesExit = 10 * time.Second
+
 // lazyMount is a volume that is mounted at most once in an epoch, on first use.
 type lazyMount struct {
 	mu    sync.Mutex
@@ -98,6 +101,9 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 			opts.DeviceName = cmp.Or(e.Before.Sealed.Parts[part].DeviceName, string(e.ID))
 			opts.StoresBirths = func() bool { return e.tenure.Level() >= format.Five }
 			opts.SpareDeviceName = opts.Dir // a paused former home on this machine keeps the other
+			if e.node.WasHandedOver() && e.Before.HasImage(app.Web) {
+				opts.DevicePatience = formerHomesExit
+			}
 		}
 		mount, err := e.node.Mount(store, watchedLog{e.tenure.VolumeLog(part), e}, opts)
 		if err != nil {

@@ -29,9 +29,12 @@ type absence struct {
 type handOver struct {
 	order   OrderID // 0 if there is none
 	members uint64
-	copying bool
+	copying bool // or has yet to
+	isMove  bool
 	until   time.Time // zero while the drain lasts
 }
+
+func (a *absence) leaves() bool { return a.stopping || a.handOver.order != 0 }
 
 func (l *Life) restingPhase() Phase {
 	a := &l.absence

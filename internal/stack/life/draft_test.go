@@ -4,6 +4,11 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
 )
 
 func drafting(t *testing.T, order Order) *script {
@@ -62,4 +67,45 @@ func TestAnOrderThatOnlyHoldsEndsNoVisit(t *testing.T) {
 func TestAMoveDoesNotTakeADrainsPlace(t *testing.T) {
 	s := drafting(t, Order{Force: Insist, HandOver: true})
 	s.on(Ordered{ID: 2, Order: Order{Force: Hold, HandOver: true}}, "order 2 fails: "+errHandingOver.Error())
+}
+
+func TestASecondHandOverLeavesTheFirstAlone(t *testing.T) {
+	s := drafting(t, Order{Force: Insist, HandOver: true})
+	s.on(Ordered{ID: 2, Order: Order{Force: Insist, HandOver: true}}, "order 2 fails: "+errHandingOver.Error())
+	s.finish(nil, "Save hurried")
+	s.finish(nil, "Seal")
+	s.finish(nil, "End, TearDown sealed")
+	s.finish(nil, "Copy")
+	s.on(Copied{Order: 1}, "order 1 is done")
+	s.on(Ordered{ID: 3, Order: Order{Force: Insist, HandOver: true}}, "Copy")
+}
+
+func TestADrainTakesThePlaceOfAMove(t *testing.T) {
+	s := drafting(t, Order{Force: Hold, HandOver: true})
+	require.True(t, s.View().Moves)
+	s.on(Ordered{ID: 2, Order: Order{Force: Insist, HandOver: true}}, "order 1 fails: "+errHandingOver.Error())
+	s.on(Ordered{ID: 3, Order: Order{Force: Hold, HandOver: true}}, "order 3 fails: "+errHandingOver.Error())
+	require.False(t, s.View().Moves)
+}
+
+func TestAStackThatLeavesIsNotStoppedForARenewal(t *testing.T) {
+	s := serving(t, Request)
+	s.on(Ordered{ID: 1, Order: Order{Stop: true}}, "")
+	s.on(Ordered{ID: 2, Order: Order{Force: Insist, HandOver: true, Draft: true}}, "order 1 fails: "+errHandingOver.Error()+", Clear")
+	s.on(Ordered{ID: 3, Order: Order{Force: Evict, Stop: true}}, "order 3 fails: "+errHandingOver.Error())
+	s.finish(nil, "")
+	s.on(Left{Visit: 1}, "Draft")
+	s.finish(nil, "Save hurried")
+}
+
+func TestASaveHasTheOptionsOfItsOwnOrders(t *testing.T) {
+	s := serving(t, Request)
+	s.on(Ordered{ID: 1, Order: Order{Stop: true, Spared: []app.Part{app.Web, app.DB}}}, "")
+	s.on(Ordered{ID: 2, Order: Order{Stop: true, Spared: []app.Part{app.Web, app.Cache}}}, "")
+	s.on(Ordered{ID: 3, Order: Order{Stop: true, ForRoom: &host.RoomStop{}}}, "")
+	s.on(Recalled{Order: 3}, "")
+	s.on(Left{Visit: 1}, "TakeTurn")
+	save := s.Step(s.at, Finished{Task: s.task})[0].(Save)
+	require.Equal(t, []app.Part{app.Web}, save.Spared)
+	require.Nil(t, save.ForRoom)
 }

@@ -1,6 +1,12 @@
 package life
 
-import "time"
+import (
+	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/peer"
+)
 
 // Effect is something that the caller must do. None may wait for a later Step before the next one starts.
 type Effect interface{ isEffect() }
@@ -82,8 +88,11 @@ type (
 	Draft struct {
 		effect
 		Task Task
-		// Within is the most that it may take.
-		Within time.Duration
+		// Within is the most that it may take. IsLastChance says that the Save has little more.
+		Within       time.Duration
+		IsLastChance bool
+		// To is that of Order.
+		To peer.ID
 	}
 	// Save freezes the stack, and makes images that match its volumes.
 	Save struct {
@@ -91,6 +100,9 @@ type (
 		Task Task
 		// Stop is that of Order. Hurried says that visits wait meanwhile, and Unasked that no order needs it.
 		Stop, Hurried, Unasked bool
+		// Spared and ForRoom are those of the orders that stop.
+		Spared  []app.Part
+		ForRoom *host.RoomStop
 		// AfterNoise says that the epoch has had no other visits.
 		AfterNoise bool
 	}

@@ -5,6 +5,10 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host"
+	"tidewell/internal/peer"
 )
 
 // Why an order fails.
@@ -36,12 +40,18 @@ type Order struct {
 	Force Force
 	// Stop ends the parts cleanly instead of capturing them.
 	Stop bool
+	// Spared lists the parts that a Stop captures all the same.
+	Spared []app.Part
+	// ForRoom, if set, makes a Stop one that leaves a full disk.
+	ForRoom *host.RoomStop
 	// Unasked says that it may as well fail, as an idle sleep may: nobody needs the stack gone.
 	Unasked bool
 	// UnlessFull makes a try the last if what it saved has not fitted on the disk.
 	UnlessFull bool
 	// Draft has an eviction begin its save while the stack still serves. It ends for the next try once the images have not fitted on the disk.
 	Draft bool
+	// To, if set, is to get the drafts.
+	To peer.ID
 	// By, if set, is when the stack must be saved and copied.
 	By time.Time
 	// HandOver keeps the stack away from then on, since its replica is to go from among the Members of that index.
@@ -77,15 +87,33 @@ func (l *Life) take(e Ordered) {
 		l.emit(Done{Order: e.ID, Err: ErrInUse})
 		return
 	}
-	if e.Force == Hold && l.absence.handOver.order != 0 { // it would end that with its own
+	if l.isOverruled(e.Order) {
 		l.emit(Done{Order: e.ID, Err: errHandingOver})
 		return
 	}
-	if e.HandOver {
-		l.absence.handOver = handOver{order: e.ID, members: e.Members, copying: true}
+	if earlier := l.absence.handOver.order; e.HandOver {
+		l.answerOrders(errHandingOver, func(o *order) bool { return o.id == earlier })
+		l.absence.handOver = handOver{order: e.ID, members: e.Members, copying: true, isMove: e.Force == Hold}
+	}
+	if l.absence.leaves() && l.phase != Saving && l.phase != Sealing && l.phase != Ending {
+		l.answerOrders(errHandingOver, func(o *order) bool { return o.renews() })
 	}
 	l.orders = append(l.orders, &order{Order: e.Order, id: e.ID, placed: l.now})
 }
+
+// isOverruled lets a hand-over that is under way finish, unless it is only a move.
+func (l *Life) isOverruled(o Order) bool {
+	switch earlier := l.absence.handOver; {
+	case o.Force == Hold:
+		return earlier.order != 0
+	case o.HandOver:
+		return earlier.copying && !earlier.isMove
+	}
+	return o.renews() && l.absence.leaves() && l.phase.HasEpoch()
+}
+
+// renews reports whether the order stops parts so that they boot here again. A stack that leaves is to keep its memory.
+func (o Order) renews() bool { return o.Stop && !o.HandOver }
 
 func (l *Life) recall(id OrderID) {
 	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.id == id })

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidewell/internal/app"
 )
 
 // A stack that would not sleep is looked at again after its idle time, within these bounds.
@@ -104,7 +106,14 @@ func (l *Life) mustStop() bool {
 func (l *Life) save() {
 	unasked := l.epoch.sleep.unasked || !slices.ContainsFunc(l.orders, func(o *order) bool { return !o.Unasked }) && l.epoch.eviction == nil
 	l.moveTo(Saving)
-	l.emit(Save{Task: l.nextTask(), Stop: l.mustStop(), Hurried: l.epoch.eviction != nil, Unasked: unasked, AfterNoise: l.epoch.hadOnlyNoise()})
+	save := Save{Task: l.nextTask(), Hurried: l.epoch.eviction != nil, Unasked: unasked, AfterNoise: l.epoch.hadOnlyNoise()}
+	for _, o := range l.orders {
+		if o.Stop {
+			spared := slices.DeleteFunc(slices.Clone(o.Spared), func(part app.Part) bool { return save.Stop && !slices.Contains(save.Spared, part) })
+			save.Stop, save.Spared, save.ForRoom = true, spared, cmp.Or(o.ForRoom, save.ForRoom)
+		}
+	}
+	l.emit(save)
 }
 
 func (l *Life) saved(err error) {

@@ -1,6 +1,7 @@
 package life
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"regexp"
@@ -191,7 +192,11 @@ func (l *Life) isDrafted(limits limits) bool {
 		return true
 	}
 	e.drafted, e.draft = true, l.nextTask()
-	l.emit(Draft{Task: e.draft, Within: min(left, longestDraft)})
+	draft := Draft{Task: e.draft, Within: min(left, longestDraft), IsLastChance: left <= longestDraft}
+	for _, o := range l.orders {
+		draft.To = cmp.Or(o.To, draft.To)
+	}
+	l.emit(draft)
 	return false
 }
 

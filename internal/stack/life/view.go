@@ -19,6 +19,8 @@ type View struct {
 	Evicting bool
 	// Leaves says that the next epoch is to begin on another node.
 	Leaves bool
+	// Moves says that only a move asks for that.
+	Moves bool
 	// Forced says that an order waits which no visit can cancel, as that of a drain or a stop.
 	Forced bool
 	// Sleeping says that the stack is being saved or sealed, or holds all visits for that.
@@ -36,7 +38,7 @@ func (l *Life) View() View {
 	return View{
 		Phase: l.phase, Inside: l.visits.inside(), Waiting: l.visits.count[waiting], Entries: e.entries, LastUsed: later(e.lastUsed, e.lastNoise), LastVisited: visited, KeptAwake: e.keptAwake,
 		Evicting: held, Sleeping: held && e.eviction.door != ajar || Saving <= l.phase && l.phase <= Sealing || e.sealed,
-		Leaves: l.absence.stopping || l.absence.handOver.order != 0, Forced: slices.ContainsFunc(l.orders, (*order).evicts),
+		Leaves: l.absence.leaves(), Moves: l.absence.handOver.isMove && !l.absence.stopping, Forced: slices.ContainsFunc(l.orders, (*order).evicts),
 	}
 }
 

@@ -35,10 +35,10 @@ const (
 // If it has none, an app that depends on that number sleeps by a clean stop.
 func mountConnection(opts MountOptions, options string) (deviceName string, _ error) {
 	if name := opts.DeviceName; name != "" {
-		err := mountOnOwnDevice(name, opts.Dir, options)
+		err := mountOnOwnDevice(name, opts.Dir, options, opts.DevicePatience)
 		if errors.Is(err, unix.EBUSY) && opts.SpareDeviceName != "" {
 			name = opts.SpareDeviceName
-			err = mountOnOwnDevice(name, opts.Dir, options)
+			err = mountOnOwnDevice(name, opts.Dir, options, 0)
 		}
 		if err == nil {
 			return name, nil
@@ -64,7 +64,7 @@ func AddDevice(name string) {
 	}
 }
 
-func mountOnOwnDevice(name, dir, options string) error {
+func mountOnOwnDevice(name, dir, options string, busyPatience time.Duration) error {
 	if _, err := pinMountNamespace(); err != nil {
 		return fmt.Errorf("open the mount namespace: %w", err)
 	}
@@ -78,7 +78,7 @@ func mountOnOwnDevice(name, dir, options string) error {
 		if err == nil {
 			return nil
 		}
-		if isBeingRemoved(number, err) && time.Since(began) < removalPatience {
+		if isBeingRemoved(number, err) && time.Since(began) < removalPatience || errors.Is(err, unix.EBUSY) && time.Since(began) < busyPatience {
 			deadline = time.Now().Add(loopPatience)
 		}
 		if time.Now().After(deadline) {

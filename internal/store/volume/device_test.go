@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/reexec"
 	"github.com/stretchr/testify/require"
@@ -78,6 +79,19 @@ func TestAVolumeWhoseDeviceIsTakenGetsTheSpare(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(mounted.Abort)
 		require.Equal(t, want, mounted.DeviceName())
+	}
+}
+
+func TestADeviceWhoseLastMountIsEndingIsWaitedFor(t *testing.T) {
+	opts := MountOptions{UID: testUID, DeviceName: t.TempDir(), SpareDeviceName: t.TempDir(), DevicePatience: patience}
+	for range 2 {
+		store := openStore(t, t.TempDir(), Options{})
+		opts.Dir = filepath.Join(t.TempDir(), "mount")
+		mounted, err := Mount(store, &testLog{store: store}, opts)
+		require.NoError(t, err)
+		t.Cleanup(mounted.Abort)
+		require.Equal(t, opts.DeviceName, mounted.DeviceName())
+		defer time.AfterFunc(3*loopPatience, mounted.Abort).Stop()
 	}
 }
 

@@ -48,7 +48,9 @@ type MountOptions struct {
 	DeviceName string
 	// SpareDeviceName, if not empty, stands in for a DeviceName that another mount on this machine has.
 	SpareDeviceName string
-	QuotaBytes      int64 // zero: no limit, not even DiskFree's
+	// DevicePatience is how much longer than usual the DeviceName is waited for, when its last mount is known to be ending.
+	DevicePatience time.Duration
+	QuotaBytes     int64 // zero: no limit, not even DiskFree's
 	// Stage, which may be nil, has one while a restore loads.
 	Stage *atomic.Pointer[Stage]
 	// DiskFree returns the least room that a disk has left which the replicas cannot do without. It may be nil.
