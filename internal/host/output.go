@@ -11,10 +11,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"tidewell/internal/host/advice"
 	"tidewell/internal/host/applog"
 )
+
+// Output for a log is read at most so fast, which holds a faster writer back. Even what the log drops costs the node processor time.
+const loggedBytesPerSecond, loggedBurstBytes = 4 * applog.BytesPerSecond, 16 << 20
 
 // outputPipe is a pipe whose write end goes to a tenant, and whose content the node
 // copies to a sink and, for a while, to an echo.
@@ -60,13 +64,15 @@ func newOutputPipe(uid int, sink io.WriteCloser, echo io.Writer) (*outputPipe, e
 }
 
 func (o *outputPipe) deliverAll(r io.Reader) error {
-	piece := make([]byte, 16<<10)
+	piece, budget := make([]byte, 16<<10), rate.NewLimiter(loggedBytesPerSecond, loggedBurstBytes)
 	for {
 		n, err := r.Read(piece)
 		if err != nil {
 			return err
 		}
-		o.deliver(piece[:n])
+		if o.deliver(piece[:n]); o.sink != nil {
+			time.Sleep(budget.ReserveN(time.Now(), n).Delay())
+		}
 	}
 }
 

@@ -2,9 +2,11 @@ package host
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -27,4 +29,19 @@ func TestOutputEndsThoughAnotherProcessHoldsThePipe(t *testing.T) {
 	go func() { out.close(); close(closed) }()
 	eventually(t, "it is closed", func() bool { return wait.Closed(closed) })
 	require.Equal(t, want, got.String())
+}
+
+type nowhere struct{ io.Writer }
+
+func (nowhere) Close() error { return nil }
+
+func TestAFloodOfOutputHoldsItsWriterBack(t *testing.T) {
+	t.Parallel()
+	out, err := newOutputPipe(os.Getuid(), nowhere{io.Discard}, nil)
+	require.NoError(t, err)
+	defer out.close()
+	began := time.Now()
+	_, err = out.Write(make([]byte, loggedBurstBytes+loggedBytesPerSecond))
+	require.NoError(t, err)
+	require.Greater(t, time.Since(began), 900*time.Millisecond)
 }

@@ -38,7 +38,8 @@ type Host struct {
 	copyTurns, diffTurns, crampedTurn chan struct{} // hold a token for each fetch
 	forksChanged                      chan struct{}
 
-	held atomic.Int64 // slots that are on disk
+	held     atomic.Int64 // slots that are on disk
+	logBytes atomic.Int64 // see noteHeld
 
 	mu     sync.Mutex
 	slots  map[ID]*slot // never shrinks: a group that is gone leaves a tombstone

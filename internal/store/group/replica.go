@@ -31,6 +31,7 @@ type replica struct {
 
 	// Guarded by slot.mu.
 	writing, applying bool
+	heldBytes         int // its part of Host.logBytes
 	wakeAt            time.Time
 	cancelWake        func()
 }
@@ -95,6 +96,7 @@ func (r *replica) run(call func(*core.Core)) bool {
 		s.host.send(outbox[i].To, &outbox[i].Message)
 	}
 	clear(outbox)
+	r.core.SetCrowded(r.noteHeld(r.core.HeldBytes()) > crowdedLogBytes)
 	r.startWork()
 	notices := r.core.Notices()
 	if tail := notices.Overruled; len(tail) > 0 {
@@ -113,6 +115,16 @@ func (r *replica) run(call func(*core.Core)) bool {
 		r.setWake(now, at)
 	}
 	return true
+}
+
+// crowdedLogBytes is more than one group holds in an import. Each group's own bounds would add up without limit.
+const crowdedLogBytes = 96 << 20
+
+// noteHeld returns what all of the node's logs hold in memory. The caller holds slot.mu.
+func (r *replica) noteHeld(bytes int) int64 {
+	grown := bytes - r.heldBytes
+	r.heldBytes = bytes
+	return r.slot.host.logBytes.Add(int64(grown))
 }
 
 // contain, when deferred, keeps a broken invariant in one group from ending every stack on the node.

@@ -76,6 +76,34 @@ func TestWritersWaitForRoomInTheOverlay(t *testing.T) {
 	f.requireContent("big", content)
 }
 
+func TestAllMountsShareOneBoundOnTheirOverlays(t *testing.T) {
+	const writers = 6
+	content, done := randomBytes(maxOverlayBytes), make(chan error, writers)
+	var all []*fixture
+	for range writers {
+		f := newFixture(t)
+		f.log.hold(true)
+		all = append(all, f)
+		go func() { done <- writeSynced(f.path("big"), content) }()
+	}
+	waiting := func() (sum int) {
+		for _, f := range all {
+			_, bytes := f.log.waiting()
+			sum += bytes
+		}
+		return sum
+	}
+	require.Eventually(t, func() bool { return waiting() >= allOverlaysBytes*7/8 }, patience, poll)
+	require.Never(t, func() bool { return waiting() > allOverlaysBytes+writers*3*fullBatchBytes }, 500*time.Millisecond, poll)
+	newFixture(t).write("beside", content) // those stalled logs hold no other up
+	for _, f := range all {
+		f.log.hold(false)
+	}
+	for range writers {
+		require.NoError(t, <-done)
+	}
+}
+
 func TestFlushCommitsDirtyPagesAndMappings(t *testing.T) {
 	eachKind(t, MountOptions{}, flushDirtyPages)
 }

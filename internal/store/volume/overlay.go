@@ -15,6 +15,8 @@ import (
 const (
 	// maxOverlayBytes bounds what is appended and not yet applied. Writers wait beyond it.
 	maxOverlayBytes = 16 << 20
+	// allOverlaysBytes is the same for all mounts together. Beyond it each may still have one batch on its way, so that none waits for another's log.
+	allOverlaysBytes = 2 * maxOverlayBytes
 	// maxBatchInodes bounds the attributes that closing a batch adds to it.
 	maxBatchInodes = 4096
 	// unsyncedDelay is how long data and names that nobody syncs stay out of the log.
@@ -22,6 +24,9 @@ const (
 	// pendingBlockBytes is what a block takes in the overlay, even one of zeros.
 	pendingBlockBytes = 64
 )
+
+// allSentBytes is the sum of the working mounts' sentBytes.
+var allSentBytes atomic.Int64
 
 type batch struct {
 	number     uint64
@@ -100,7 +105,18 @@ func (f *fileSystem) fail(cause error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.stopTimer()
+	f.countSent(-f.sentBytes) // none of it will be applied
+	f.sent = nil
 	f.progress.Broadcast()
+}
+
+func (f *fileSystem) countSent(bytes int) {
+	f.sentBytes += bytes
+	allSentBytes.Add(int64(bytes))
+}
+
+func (f *fileSystem) isOverlayFull() bool {
+	return f.sentBytes >= maxOverlayBytes || f.sentBytes >= fullBatchBytes && allSentBytes.Load() >= allOverlaysBytes
 }
 
 // lose is fail for a mount that can no longer keep what programs were told, so they must end too.
@@ -247,7 +263,7 @@ func (f *fileSystem) send() {
 	}
 	f.open = batch{number: b.number + 1, nodes: map[uint64]*node{}}
 	f.sent = append(f.sent, b)
-	f.sentBytes += b.bytes()
+	f.countSent(b.bytes())
 	done := f.log.Append(b.ops)
 	go func() {
 		select {
@@ -269,7 +285,7 @@ func (f *fileSystem) retire(applied uint64) {
 	for len(f.sent) > 0 && f.sent[0].number <= applied {
 		b := f.sent[0]
 		f.sent = slices.Delete(f.sent, 0, 1)
-		f.sentBytes -= b.bytes()
+		f.countSent(-b.bytes())
 		f.applied = b.number
 		for _, n := range b.nodes {
 			n.retire(b.number)

@@ -48,7 +48,7 @@ func (f *fileSystem) view(number uint64, fn func(*node) error) fuse.Status {
 func (f *fileSystem) change(number uint64, fn func(*node) error) fuse.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for f.sentBytes >= maxOverlayBytes && f.failure() == nil {
+	for f.isOverlayFull() && f.failure() == nil {
 		f.progress.Wait()
 	}
 	defer f.endChange()

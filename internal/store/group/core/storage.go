@@ -190,9 +190,22 @@ func (c *Core) Applied(records []Record, machineIndex uint64) {
 	a.inProgress, a.lastRecord, c.activeAt = nil, min(machineIndex, a.index), c.now
 }
 
+// HeldBytes returns the size of the log in memory.
+func (c *Core) HeldBytes() int { return c.log.bytesBetween(c.log.base(), c.log.last().Index) }
+
+// SetCrowded says whether the node's logs together hold too much. This one then keeps a quarter of what it would.
+func (c *Core) SetCrowded(is bool) { c.crowded = is }
+
+func (c *Core) share(bytes int) int {
+	if c.crowded {
+		return bytes / 4
+	}
+	return bytes
+}
+
 func (c *Core) checkpointDue() bool {
 	unsaved := c.log.bytesBetween(c.state.Checkpoint, c.applies.index)
-	return unsaved >= c.cfg.CheckpointBytes || unsaved > 0 && (c.applies.urged || c.quiet())
+	return unsaved >= c.share(c.cfg.CheckpointBytes) || unsaved > 0 && (c.applies.urged || c.quiet())
 }
 
 // UrgeCheckpoint makes a checkpoint due, however little has been applied since the last.
@@ -214,9 +227,9 @@ func (c *Core) Checkpointed() {
 	c.state.Checkpoint, c.state.LastRecord = covered.Checkpoint, covered.LastRecord
 	c.applies.checkpointing = nil
 	c.writes.rewrite, c.writes.appended = true, true
-	retainBytes := 8 * c.cfg.RetainBytes
+	retainBytes := c.share(8 * c.cfg.RetainBytes)
 	if c.copies > 0 || c.now.Sub(c.copiedAt) < installTime {
-		retainBytes *= 8
+		retainBytes = 64 * c.cfg.RetainBytes
 	}
 	c.log.dropThrough(c.retainAfter(retainBytes))
 }

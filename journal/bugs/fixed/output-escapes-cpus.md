@@ -1,0 +1,13 @@
+# Endless output cost the node a core, outside the app's `--cpus`.
+
+Status: fixed. Rank C.
+
+**Found by** a tester, a model: an app with `--cpus 0.1` that printed without end cost 1.01 cores, 0.9 of them in the node.
+
+**Cause.** The node read as fast as the app wrote, and searched and split each piece before the log dropped it.
+
+**Fix.** A process's output is read at 4 MiB a second at most, after a burst of 16 MiB. That is four times what the log keeps. The same app now costs 0.08 of a core. A command's output, which goes to its caller, is not slowed.
+
+**Cost.** A program that prints faster waits in its writes.
+
+**Test.** `TestAFloodOfOutputHoldsItsWriterBack`.
