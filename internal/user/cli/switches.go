@@ -6,19 +6,21 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 
 	"tidewell/internal/app"
 )
 
 // developmentSwitches are the variables by which runtimes and frameworks show their insides to visitors.
 var developmentSwitches = []struct {
-	name, on *regexp.Regexp
-	off      string
+	name *regexp.Regexp
+	isOn func(value string) bool
+	off  string
 }{
-	{regexp.MustCompile(`^((NODE|BABEL|RAILS|RACK|APP|SINATRA|HANAMI|JEKYLL|FLASK|DJANGO|FASTAPI|PYTHON|GO|ELEVENTY)_ENV|ENVIRONMENT|ENV)$`), development, "production"},
-	{regexp.MustCompile(`^GIN_MODE$`), development, "release"},
-	{regexp.MustCompile(`^(FLASK|QUART)_DEBUG$`), truth, "0"},
-	{regexp.MustCompile(`^PYTHONDEVMODE$`), truth, ""},
+	{regexp.MustCompile(`^((NODE|BABEL|RAILS|RACK|APP|SINATRA|HANAMI|JEKYLL|FLASK|DJANGO|FASTAPI|PYTHON|GO|ELEVENTY)_ENV|ENVIRONMENT|ENV)$`), development.MatchString, "production"},
+	{regexp.MustCompile(`^GIN_MODE$`), development.MatchString, "release"},
+	{regexp.MustCompile(`^(FLASK|QUART)_DEBUG$`), isNotFalse, "0"},
+	{regexp.MustCompile(`^PYTHONDEVMODE$`), func(value string) bool { return value != "" }, ""},
 }
 
 // debugFlag and modeName match the switches that each app reads in its own way. To one any text is true, and to another all but "False".
@@ -29,7 +31,7 @@ var (
 )
 
 // truth also matches what a shell would have expanded, which as text is not false.
-var truth = regexp.MustCompile(`(?i)^(1|t|true|y|yes|on|\$\{.*\})$`)
+var truth = regexp.MustCompile(`(?i)^(1|t|true|y|yes|on)$|^\$`)
 
 // isOwnSwitchOn is false for a switch that turnOffDevelopment knows.
 func isOwnSwitchOn(name, value string) bool {
@@ -41,7 +43,12 @@ func isOwnSwitchOn(name, value string) bool {
 	return debugFlag.MatchString(name) && truth.MatchString(value) || modeName.MatchString(name) && debugMode.MatchString(value)
 }
 
-var development = regexp.MustCompile(`(?i)^(|dev|develop|development|local|debug|test|testing)$`)
+var development = regexp.MustCompile(`(?i)^(|dev|develop|development|local|debug|test|testing)$|^\$`)
+
+// isNotFalse is how Flask reads a switch.
+func isNotFalse(value string) bool {
+	return !slices.Contains([]string{"", "0", "false", "no"}, strings.ToLower(value))
+}
 
 // developmentSettings matches a module of Django's settings. No value can stand in for it, so the app's own default does.
 var developmentSettings = regexp.MustCompile(`[._](dev|develop|development|local|test|testing)(_settings)?$`)
@@ -56,7 +63,7 @@ func turnOffDevelopment(dotenv, onPurpose map[string]string, file string) (off m
 	}
 	for _, name := range slices.Sorted(maps.Keys(dotenv)) {
 		for _, s := range developmentSwitches {
-			if value, isSet := dotenv[name]; !isSet || !s.name.MatchString(name) || !s.on.MatchString(value) {
+			if value, isSet := dotenv[name]; !isSet || !s.name.MatchString(name) || !s.isOn(value) {
 				continue
 			}
 			if _, isMeant := onPurpose[name]; !isMeant {

@@ -21,3 +21,11 @@ func TestAnAppsOwnDebugSwitchNeedsItsOwnersWord(t *testing.T) {
 	current.EnvFromFile["ASPNETCORE_ENVIRONMENT"] = false
 	require.NoError(t, checkDebugFlags(undecided[:1], current))
 }
+
+func TestASwitchIsOnWheneverItsReaderTakesItSo(t *testing.T) {
+	for _, value := range []string{"${DEBUG:-1}", "$DEBUG", "2", "off"} {
+		off := turnOffDevelopment(map[string]string{"FLASK_DEBUG": value, "PYTHONDEVMODE": "0", "NODE_ENV": "${MODE:-development}"}, nil, ".env")
+		require.Equal(t, map[string]string{"FLASK_DEBUG": "0", "PYTHONDEVMODE": "", "NODE_ENV": "production"}, off, value)
+	}
+	require.Empty(t, turnOffDevelopment(map[string]string{"FLASK_DEBUG": "False"}, nil, ".env"))
+}
