@@ -152,3 +152,6 @@ type Schedule struct {
 
 // PlainDatabaseURL, if set in a release's ImageEnv, leaves the query out of DATABASE_URL: SQLAlchemy hands that to asyncpg as arguments.
 const PlainDatabaseURL = "TIDEWELL_PLAIN_DATABASE_URL"
+
+// DataVolumes, in a release's ImageEnv, lists as PATH does the image's VOLUMEs below /data that have files. Earlier nodes would refuse a field.
+const DataVolumes = "TIDEWELL_DATA_VOLUMES"

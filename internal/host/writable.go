@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io/fs"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 
 func foldersOf(release app.Release, bundleDir, workDir string) furnish.Job {
 	job := furnish.Job{Files: bundleDir, Bundle: release.Bundle, OwnRoot: release.OwnRoot, Persist: release.Persist, Scratch: release.Scratch}
+	job.Volumes = filepath.SplitList(release.ImageEnv[app.DataVolumes])
 	if release.Static != "" {
 		job.Persist, job.Scratch = nil, nil
 	}

@@ -141,7 +141,7 @@ func (f *follower) makeFolders(folder string) error {
 	})
 }
 
-// makeVolumes adds the folders in an image's /data that hold no file, as a VOLUME does, unless the app lacks the one above.
+// makeVolumes adds the folders in an image's /data that are Volumes or hold no file, as most VOLUMEs do, unless the app lacks the one above.
 func (f *follower) makeVolumes(shipped tree) error {
 	holdsFile := map[string]bool{}
 	for key := range shipped.files() {
@@ -149,6 +149,9 @@ func (f *follower) makeVolumes(shipped tree) error {
 			holdsFile[dir] = true
 		}
 	}
+	maps.DeleteFunc(holdsFile, func(dir string, _ bool) bool {
+		return slices.ContainsFunc(f.Volumes, func(volume string) bool { return app.Within(volume, dir) })
+	})
 	isThere := map[string]bool{app.DataDir: true}
 	return f.eachShipped(app.DataDir, func(_, below string, info fs.FileInfo) (err error) {
 		name := app.DataDir + below

@@ -27,6 +27,8 @@ type Job struct {
 	Files, Bundle    string
 	OwnRoot          bool
 	Persist, Scratch []string
+	// Volumes are those of app.DataVolumes.
+	Volumes []string
 	// WorkDir, unless empty, is a folder below /data or /tmp to make.
 	WorkDir string
 	// Standing is the release's, and Alone says that no other program has the volume. Jobs on one volume must run one at a time.

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/known"
 )
 
 func TestANewVolumeWithFilesIsMadeAmongTheAppsFiles(t *testing.T) {
@@ -14,7 +12,7 @@ func TestANewVolumeWithFilesIsMadeAmongTheAppsFiles(t *testing.T) {
 	edit(t, data, ".", "old/a=x")
 	edit(t, files, "data/uploads", "README=1")
 	var notices strings.Builder
-	require.NoError(t, Job{OwnRoot: true, Persist: []string{"/data"}}.do(files, data, nil, &notices))
+	require.NoError(t, Job{OwnRoot: true, Persist: []string{"/data"}, Volumes: []string{"/data/uploads"}}.do(files, data, nil, &notices))
 	require.Contains(t, notices.String(), "/data/uploads/README")
-	known.Bug(t, "filled-volume-in-used-data", func(t known.T) { require.DirExists(t, data.Name()+"/uploads") })
+	require.DirExists(t, data.Name()+"/uploads")
 }

@@ -174,6 +174,9 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 	if err := fitFolders(ctx, api, v.App.Name, image, p, current, change); err != nil {
 		return err
 	}
+	if filled := image.FilledVolumes(); filled != "" {
+		code.Env[app.DataVolumes] = filled
+	}
 	code.Bundle, err = api.Upload(ctx, image.Pack, showProgress())
 	code.SeedsTmp, change.Code = image.SeedsTmp, code
 	return err

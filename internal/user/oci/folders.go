@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"tidewell/internal/app"
 )
@@ -59,6 +60,17 @@ func (i *Image) Volumes(notices io.Writer) (persist, scratch []string) {
 		}
 	}
 	return persist, scratch
+}
+
+// FilledVolumes returns the value for app.DataVolumes.
+func (i *Image) FilledVolumes() string {
+	var filled []string
+	for _, name := range slices.Sorted(maps.Keys(i.config.Volumes)) {
+		if name = path.Join("/", name); app.Within(path.Dir(name), app.DataDir) && i.files.holdsFile(name) {
+			filled = append(filled, name)
+		}
+	}
+	return strings.Join(filled, ":")
 }
 
 func (t *tree) holdsFile(name string) bool {

@@ -1,6 +1,6 @@
 # An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, as a lead.
 
@@ -10,4 +10,6 @@ Status: open. Rank C.
 
 **What failed.** Making every folder at the top of `/data` made this one, but also the empty skeleton of a shipped store, which an app may take for a store: `TestANewVolumeIsMadeAmongTheAppsFiles` failed. A list of `VOLUME`s in the release was not tried, since earlier nodes refuse new fields.
 
-**Test.** `TestANewVolumeWithFilesIsMadeAmongTheAppsFiles`, expected to fail.
+**Fix.** The client lists such `VOLUME`s in a variable of the image's, which earlier nodes pass on unread. The node makes each, empty. Its files are still put aside and named, since no release changes a file among the app's.
+
+**Test.** `TestANewVolumeWithFilesIsMadeAmongTheAppsFiles`.
