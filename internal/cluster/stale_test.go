@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -11,6 +12,8 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/peer"
+	"tidewell/internal/store/group/disk"
+	"tidewell/internal/store/group/wal"
 )
 
 func TestARecoveredShardGivesNoTenureTwice(t *testing.T) {
@@ -97,6 +100,22 @@ func TestANoteThatDoesNotSayWhatEndedDestroysNoStack(t *testing.T) {
 }
 
 func TestWhatTwoRemovedNodesWroteIsKeptAsAFork(t *testing.T) {
+	requireForksOfRemovedPair(t, func(string) {})
+}
+
+func TestSoIsAWriteThatTheyHadNotStoredAsCommitted(t *testing.T) {
+	requireForksOfRemovedPair(t, func(replicaDir string) {
+		file, log, err := wal.Open(disk.OS{}, replicaDir)
+		require.NoError(t, err)
+		defer file.Close()
+		log.Commit = log.LastData() - 1
+		require.GreaterOrEqual(t, log.Commit, log.Base.Index)
+		log.Checkpoint = min(log.Checkpoint, log.Commit)
+		require.NoError(t, file.Rewrite(log, true))
+	})
+}
+
+func requireForksOfRemovedPair(t *testing.T, whileOff func(replicaDir string)) {
 	nodes := newNodes(t, 5)
 	pinReplicas(nodes)
 	start(nodes...)
@@ -109,8 +128,10 @@ func TestWhatTwoRemovedNodesWroteIsKeptAsAFork(t *testing.T) {
 	survivor.stop()
 	pair[0].write(busy.ID, "on two")
 	pair[1].requireHas(busy.ID, "on two")
-	pair[0].stop()
-	pair[1].stop()
+	for _, n := range pair {
+		n.stop()
+		whileOff(filepath.Join(n.cfg.Dir, "groups", string(directory.GroupID(busy.ID))))
+	}
 	start(survivor)
 	require.NoError(t, via.Members.RemoveEverywhere(t.Context(), busy.Replicas[:2]...))
 	start(pair...) // before the recovery, which alone parts the histories

@@ -157,6 +157,10 @@ func (s *slot) spare(own wal.Contents, successor wire.Status) error {
 }
 
 func hasLostWrites(own wal.Contents, successor wire.Status) bool {
+	// A replica stores the news of a commit late. An election keeps every entry that was acknowledged, but a salvage may not.
+	if last := own.Base.Index + uint64(len(own.Entries)); SalvagedBetween(last, successor.Last.Index) {
+		own.Commit = last
+	}
 	status := *storedStatus(&own)
 	status.LastWrite = own.LastData() // nobody misses a repair
 	_, harmless := coveredBy(status, successor)
