@@ -145,6 +145,7 @@ func (*mount) DeviceName() string                  { return "" }
 func (*mount) SetTimes(string, volume.Times) error { return nil }
 
 func (*mount) SetQuota(int64)              {}
+func (*mount) NoteSync()                   {}
 func (*mount) Flush(context.Context) error { return nil }
 func (*mount) LookUpAhead([]string)        {}
 func (*mount) RemoveDeadSockets() error    { return nil }

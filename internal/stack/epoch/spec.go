@@ -18,7 +18,7 @@ import (
 func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 	return host.Spec{
 		ID: e.ID, Release: release, BundleDir: bundleDir, Sealed: e.Before.Sealed, Likely: e.Likely, IsWanted: e.wanted.Load,
-		Renewing: e.stopsToSleep, Spares: e.spares, SparesKeys: e.sparesKeys, Spend: e.spend, Sync: e.flushVolume, Witness: &e.mounts[app.Web].witness,
+		Renewing: e.stopsToSleep, Spares: e.spares, SparesKeys: e.sparesKeys, Spend: e.spend, Sync: e.syncVolume, Witness: &e.mounts[app.Web].witness,
 		FindBundle: func(ctx context.Context) (string, error) { return e.node.BundleDir(ctx, release) },
 		Servers:    e.servers,
 		Volume: func(ctx context.Context, part app.Part, uid int) (string, error) {

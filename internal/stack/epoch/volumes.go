@@ -195,6 +195,14 @@ func (e *Epoch) settleSyncs(ctx context.Context) error {
 	return e.mounts[app.Web].witness.Settle(func() error { return e.flushVolume(ctx, app.Web) })
 }
 
+// syncVolume is flushVolume at a program's wish.
+func (e *Epoch) syncVolume(ctx context.Context, part app.Part) error {
+	if mount := e.mounts[part].get(); mount != nil {
+		mount.NoteSync()
+	}
+	return e.flushVolume(ctx, part)
+}
+
 func (e *Epoch) flushVolume(ctx context.Context, part app.Part) error {
 	mount := e.mounts[part].get()
 	if mount == nil {

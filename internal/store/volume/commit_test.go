@@ -14,8 +14,17 @@ func TestWhatEndsATransactionCommitsEveryEarlierWrite(t *testing.T) {
 		"unlink of a synced file":   func(f *fixture) error { return unix.Unlink(f.path("synced")) },
 		"rename of a synced file":   func(f *fixture) error { return unix.Rename(f.path("synced"), f.path("published")) },
 		"rename of a stored file":   func(f *fixture) error { return unix.Rename(f.path("job"), f.path("job.done")) },
-		"unlink of a journal":       func(f *fixture) error { return unix.Unlink(f.path("app.db-journal")) },
-		"emptying of a journal":     func(f *fixture) error { return unix.Truncate(f.path("app.db-journal"), 0) },
+		"rename after a syncfs": func(f *fixture) error {
+			f.create("draft")
+			f.NoteSync()
+			return unix.Rename(f.path("draft"), f.path("published"))
+		},
+		"exchange with a synced file": func(f *fixture) error {
+			f.create("draft")
+			return unix.Renameat2(unix.AT_FDCWD, f.path("draft"), unix.AT_FDCWD, f.path("synced"), unix.RENAME_EXCHANGE)
+		},
+		"unlink of a journal":   func(f *fixture) error { return unix.Unlink(f.path("app.db-journal")) },
+		"emptying of a journal": func(f *fixture) error { return unix.Truncate(f.path("app.db-journal"), 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

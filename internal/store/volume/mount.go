@@ -197,6 +197,15 @@ func (m *Mounted) Flush(ctx context.Context) error {
 	}
 }
 
+// NoteSync says that a program syncs the whole volume, and so may then rename any file as one that it has synced.
+func (m *Mounted) NoteSync() {
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	for _, n := range m.fs.nodes {
+		n.stored = true
+	}
+}
+
 // Cut calls between, which must not block, once every write so far is in the log's queue, and before any later one is.
 func (m *Mounted) Cut(between func()) {
 	m.fs.mu.Lock()

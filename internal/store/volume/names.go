@@ -228,6 +228,11 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			f.dropIfUnused(replaced)
 		}
 		f.attach(newDir, newName, moved)
+		if exchange {
+			if err := f.commitNaming(replaced, newName, replaced.synced || replaced.stored); err != nil {
+				return err
+			}
+		}
 		return f.commitNaming(moved, oldName, moved.synced || moved.stored) // it may have been synced before a sleep
 	})
 }

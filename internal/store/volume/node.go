@@ -25,7 +25,7 @@ type node struct {
 	unsyncedWrites int
 	grownBytes     uint64 // see Overdraft
 	synced         bool   // by a program, since the kernel learned of it
-	stored         bool   // it is older than that
+	stored         bool   // it is older than that, or than a sync of the whole volume
 
 	awaitedUntil time.Time // see roomIsComing
 
