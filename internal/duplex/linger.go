@@ -1,6 +1,7 @@
 package duplex
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync/atomic"
@@ -8,6 +9,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/wait"
 )
 
 // Lingering returns a listener whose connections deliver what has been written, though they are closed first.
@@ -22,6 +25,15 @@ func Lingering(inner net.Listener) net.Listener {
 func lingeringUpTo(inner net.Listener, most int) lingeringListener {
 	closed, _ := lru.NewWithEvict(most, func(conn net.Conn, _ struct{}) { _ = conn.Close() }) // it fails only for a size below one
 	return lingeringListener{inner, closed}
+}
+
+// lingering counts the closed connections of all listeners that have yet to deliver.
+var lingering atomic.Int64
+
+// AwaitLingering returns once the process can exit without cutting one of those off, or ctx has ended.
+func AwaitLingering(ctx context.Context) {
+	for lingering.Load() > 0 && wait.For(ctx, 10*time.Millisecond) {
+	}
 }
 
 type lingerers = lru.Cache[net.Conn, struct{}]
@@ -75,6 +87,7 @@ func (c *lingeringConn) Close() error {
 	closeErr := c.TCPConn.Close() // first, as FileConn makes the socket block for a moment
 	if kept, err := net.FileConn(file); err == nil {
 		c.closed.Add(kept, struct{}{})
+		lingering.Add(1)
 		go c.linger(kept, readTime)
 	}
 	return closeErr
@@ -82,6 +95,7 @@ func (c *lingeringConn) Close() error {
 
 // linger drops what comes, until the other end has had readTime to read the last bytes that it took.
 func (c *lingeringConn) linger(conn net.Conn, readTime time.Duration) {
+	defer lingering.Add(-1)
 	defer c.closed.Remove(conn)
 	silent := make(chan struct{})
 	go func() {

@@ -1,6 +1,7 @@
 package duplex
 
 import (
+	"context"
 	"io"
 	"net"
 	"syscall"
@@ -35,6 +36,10 @@ func TestAClosedConnectionDeliversItsTailToAClientThatSendsAsItReads(t *testing.
 	}
 
 	client, written := closedWithTail(false)
+	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	AwaitLingering(brief)
+	require.Error(t, brief.Err(), "an exit would cut it off")
 	_, err = client.Write([]byte("a window update"))
 	require.NoError(t, err)
 	heard, err := io.Copy(io.Discard, client)

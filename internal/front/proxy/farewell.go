@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/duplex"
 	"tidewell/internal/wait"
 )
 
@@ -55,11 +56,12 @@ func (e *entries) begin(conn net.Conn) bool {
 	return true
 }
 
-// part needs mu. The write can block behind the last response.
+// part needs mu. The write can block behind the last response, which the entry would give up if this node exited before it had it all.
 func (e *entries) part(conn net.Conn) {
 	e.streams[conn] = parts
 	go func() {
 		_, _ = io.WriteString(conn, farewell)
+		duplex.AwaitDelivery(conn)
 		_ = conn.Close()
 	}()
 }
