@@ -1,12 +1,10 @@
 package stack
 
 import (
-	"slices"
 	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host"
-	"tidewell/internal/stack/epoch"
 )
 
 // lastShownUnix is the end of the year 9999, which an earlier release's seal may pass and JSON cannot.
@@ -42,25 +40,4 @@ func (m *Manager) Part(id app.ID, name app.Part) (status host.PartStatus) {
 		}
 	}
 	return status
-}
-
-// Report puts a scheduled call's result in the app's log and status.
-func (p *Pass) Report(call app.Call) {
-	p.instance.Logf("scheduled call %s", call)
-	if call.Failed {
-		p.endWake("its call failed: " + epoch.FirstLine(call.Result))
-	}
-	release, _ := p.session.State().Release()
-	p.session.manager.note(p.session.ID, func(n *notes) {
-		calls := []app.Call{call}
-		if n.calls != nil {
-			for _, earlier := range *n.calls {
-				isOf := func(s app.Schedule) bool { return s.Path == earlier.Path && s.Command == earlier.Command }
-				if !isOf(app.Schedule{Path: call.Path, Command: call.Command}) && slices.ContainsFunc(release.Schedules, isOf) {
-					calls = append(calls, earlier)
-				}
-			}
-		}
-		n.calls = &calls
-	})
 }

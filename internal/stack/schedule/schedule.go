@@ -30,11 +30,7 @@ const (
 	retryPause, longestPause = time.Second, time.Minute
 	// giveUpAfter bounds the tries to make a call.
 	giveUpAfter = 5 * time.Minute
-	// mostLead is more than two clocks differ that count as right.
-	mostLead = 2 * time.Minute
 )
-
-var errEarly = errors.New("that time has not come yet by the home's clock")
 
 // Scheduler fires the schedules of the stacks that have a replica on this node.
 type Scheduler struct {
@@ -143,6 +139,9 @@ func (s *Scheduler) ensureFired(ctx context.Context, id app.ID, due time.Time) {
 
 func (s *Scheduler) fireAtHome(ctx context.Context, f firing) error {
 	home, err := s.stacks.Locate(ctx, wakeFor(f.ID))
+	if err != nil && slices.ContainsFunc(s.linesAt(f.ID, time.Unix(f.DueUnix, 0)), isCommand) { // which needs no server
+		home, err = s.stacks.Locate(ctx, stack.Ask{ID: f.ID})
+	}
 	if err == nil {
 		_, err = peer.Call[struct{}](ctx, s.stacks.Peers, home.Node, fireCall, f)
 	}
@@ -170,51 +169,3 @@ func (s *Scheduler) persist(ctx context.Context, id app.ID, due time.Time, delay
 }
 
 func wakeFor(id app.ID) stack.Ask { return stack.Ask{ID: id, Wake: app.Web, Cause: "schedule"} }
-
-// fireHere claims the due time once the app is up, so that only a crash in the moment
-// between the claim and the call can lose it. The calls last as long as node does.
-func (s *Scheduler) fireHere(node, call context.Context, f firing) error {
-	id, due := f.ID, time.Unix(f.DueUnix, 0)
-	if due.Sub(s.now()) > mostLead { // the log would have forgotten its claim when its time comes
-		return errEarly
-	}
-	guest, err := s.enterForCommands(call, id, due)
-	if err != nil {
-		return err
-	}
-	pass, err := s.stacks.Admit(call, wakeFor(id))
-	if err != nil {
-		guest.leave()
-		return err
-	}
-	schedules, err := pass.ClaimDue(due, f.Late)
-	if len(schedules) == 0 {
-		pass.Done()
-		guest.leave()
-		return err
-	}
-	go func() {
-		defer guest.leave()
-		defer pass.Done()
-		var calls sync.WaitGroup
-		for _, line := range dueAt(schedules, due) {
-			calls.Go(func() {
-				began := time.Now()
-				var status string
-				var err error
-				if line.Command != "" {
-					status, err = s.run(node, guest, id, line.Command)
-				} else {
-					status, err = s.call(node, pass.Transport(), id, line.Path, due)
-				}
-				if err != nil {
-					status = err.Error()
-					s.logger.Warn("scheduled call failed", "stack", id, "path", line.Path, "error", err)
-				}
-				pass.Report(app.Call{Path: line.Path, Command: line.Command, Due: due.UTC(), Took: time.Since(began), Result: status, Failed: err != nil})
-			})
-		}
-		calls.Wait()
-	}()
-	return nil
-}
