@@ -64,8 +64,8 @@ func TestAFlushAndABackupGetIntoANewDatabaseBesideAFullPool(t *testing.T) {
 		s.database()
 	}
 	dial := s.running()[app.DB].dialUnlessFrozen
-	require.Error(t, flushAs(s.context(), service.PostgresUser, dial))
-	require.NoError(t, flushAs(s.context(), service.BackupRole, dial))
+	require.Error(t, flushAs(s.context(), service.FlushLogins[0], dial))
+	require.NoError(t, flushAs(s.context(), service.FlushLogins[1], dial))
 	var dump, notes bytes.Buffer
 	_, err := s.DumpDatabase(s.context(), &dump, &notes)
 	require.NoError(t, err)

@@ -48,15 +48,15 @@ func flushCommits(ctx context.Context, patience time.Duration, dial func(context
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
-	for _, role := range []string{service.PostgresUser, service.BackupRole} {
-		if err := flushAs(ctx, role, dial); err == nil || errors.Is(err, ErrBusy) { // a freeze has seen to it
+	for _, login := range service.FlushLogins {
+		if err := flushAs(ctx, login, dial); err == nil || errors.Is(err, ErrBusy) { // a freeze has seen to it
 			return
 		}
 	}
 	wait.For(ctx, selfFlushWithin-time.Since(began))
 }
 
-func flushAs(ctx context.Context, role string, dial func(context.Context) (net.Conn, error)) error {
+func flushAs(ctx context.Context, login service.Login, dial func(context.Context) (net.Conn, error)) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func flushAs(ctx context.Context, role string, dial func(context.Context) (net.C
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	err = service.FlushLog(conn, role)
+	err = service.FlushLog(conn, login)
 	_, _ = io.Copy(io.Discard, conn) // until its process has gone, so that no save meets it
 	return err
 }

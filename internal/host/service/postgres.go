@@ -102,7 +102,7 @@ func (p Programs) postgres(cluster string, port int, moreSettings []string) Serv
 
 // probePostgres logs in, because the port opens before recovery is over.
 func probePostgres(conn net.Conn) error {
-	refusal, err := logIn(conn, PostgresUser)
+	refusal, err := logIn(conn, appLogin)
 	const cannotConnectNow = "57P03"
 	switch {
 	case err == nil && refusal == nil:
@@ -114,19 +114,30 @@ func probePostgres(conn net.Conn) error {
 }
 
 // Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
-func Checkpoint(conn net.Conn) error { return runSession(conn, PostgresUser, "CHECKPOINT") }
+func Checkpoint(conn net.Conn) error { return RunAsApp(conn, "CHECKPOINT") }
+
+// RunAsApp runs SQL in a session of its own.
+func RunAsApp(conn net.Conn, sql string) error { return runSession(conn, appLogin, sql) }
+
+// Login is a way into the server.
+type Login struct{ Role, Database string }
+
+var appLogin = Login{PostgresUser, PostgresDatabase}
+
+// FlushLogins are tried in turn. All databases share the WAL, and the app can set no limit on the last.
+var FlushLogins = []Login{appLogin, {BackupRole, PostgresDatabase}, {PostgresUser, "template1"}}
 
 // BackupRole has connections that the app cannot take. An old cluster may lack them, or the role.
 const BackupRole = "backup"
 
 // FlushLog has the server sync its asynchronous commits, by a synchronous one behind them. With none it writes nothing.
-func FlushLog(conn net.Conn, role string) error {
-	return runSession(conn, role, `SET synchronous_commit = on; SET search_path = pg_catalog;
+func FlushLog(conn net.Conn, as Login) error {
+	return runSession(conn, as, `SET synchronous_commit = on; SET search_path = pg_catalog;
 		SELECT pg_logical_emit_message(true, 'flush', '') WHERE pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn()`)
 }
 
-func runSession(conn net.Conn, role, query string) error {
-	refusal, err := logIn(conn, role)
+func runSession(conn net.Conn, as Login, query string) error {
+	refusal, err := logIn(conn, as)
 	if err == nil && refusal == nil {
 		refusal, err = exchange(conn, &pgproto3.Query{String: query})
 	}
@@ -139,10 +150,10 @@ func runSession(conn net.Conn, role, query string) error {
 	return err
 }
 
-func logIn(conn net.Conn, role string) (refusal *pgproto3.ErrorResponse, err error) {
+func logIn(conn net.Conn, as Login) (refusal *pgproto3.ErrorResponse, err error) {
 	return exchange(conn, &pgproto3.StartupMessage{
 		ProtocolVersion: pgproto3.ProtocolVersion30,
-		Parameters:      map[string]string{"user": role, "database": PostgresDatabase},
+		Parameters:      map[string]string{"user": as.Role, "database": as.Database},
 	})
 }
 

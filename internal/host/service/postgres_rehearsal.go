@@ -22,7 +22,7 @@ const rehearsal = `SET search_path = pg_catalog; SET enable_seqscan = off; SET e
 
 // rehearsePostgres has a new backend plan and run some queries.
 func rehearsePostgres(conn net.Conn) (farewell []byte, err error) {
-	refusal, err := logIn(conn, PostgresUser)
+	refusal, err := logIn(conn, appLogin)
 	if err == nil && refusal == nil {
 		_, err = exchange(conn, &pgproto3.Query{String: rehearsal})
 	}
