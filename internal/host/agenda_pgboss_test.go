@@ -12,7 +12,7 @@ import (
 // bossTables has what the node reads of pg-boss's. test/e2e runs the library itself.
 const bossTables = `CREATE SCHEMA "my ""jobs"; SET search_path = "my ""jobs";
 	CREATE TYPE job_state AS ENUM ('created', 'retry', 'active', 'completed');
-	CREATE TABLE job (name text DEFAULT 'mail', state job_state DEFAULT 'created', start_after timestamptz, dead_letter text);
+	CREATE TABLE job (name text DEFAULT 'mail', state job_state DEFAULT 'created', start_after timestamptz, dead_letter text, started_on timestamptz);
 	CREATE TABLE queue (name text, dead_letter text);
 	CREATE TABLE schedule (cron text, timezone text); CREATE TABLE version (version int); INSERT INTO version VALUES (24)`
 
@@ -101,11 +101,36 @@ func TestAJobThatNoWorkerTakesHidesNoLaterOne(t *testing.T) {
 	sql := bossStack(s)
 	s.eval(bossScript)
 	sql(`INSERT INTO queue VALUES ('mail', 'failed'), ('failed', NULL), ('own', 'own');
-		INSERT INTO job VALUES ('failed', 'created', now() - '1 day'::interval, NULL), ('mail', 'created', now() + '1 hour', NULL),
+		INSERT INTO job (name, state, start_after, dead_letter) VALUES ('failed', 'created', now() - '1 day'::interval, NULL), ('mail', 'created', now() + '1 hour', NULL),
 			('lost', 'created', now() - '1 day'::interval, NULL), ('mail', 'completed', now(), 'lost')`)
 	eventually(t, "dead letters keep nothing awake", func() bool { return s.work() == "" })
 	sql("INSERT INTO job VALUES ('own', 'created', now() - '1 day'::interval, 'own')")
 	outlook := s.db.current().readPGBoss(s.context(), unknownOwners)
 	require.Contains(t, outlook.Unforeseen, `overdue in the queue "own"`)
 	require.WithinDuration(t, time.Now().Add(time.Hour), outlook.Next, time.Minute)
+}
+
+func TestTheJobsOfPGBossWaitWhileTheWorkersAreOff(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	sql := bossStack(s)
+	sql(`INSERT INTO job (state, start_after, started_on) VALUES ('created', now(), NULL), ('active', now(), now()), ('retry', '2024-02-29', now()),
+		('completed', now(), now()), ('created', '9999-12-31', NULL), ('created', 'infinity', NULL); ALTER ROLE app SET default_transaction_read_only = on`)
+	ask := func(what string) (answer string) {
+		require.NoError(t, s.database().QueryRow(s.context(), `SELECT (`+what+`)::text FROM "my ""jobs".job`).Scan(&answer))
+		return answer
+	}
+	const all, due = "array_agg(job::text ORDER BY job::text)", "count(*) FILTER (WHERE state <= 'active' AND least(start_after, started_on) < now())"
+	before := ask(all)
+	s.spec.Release = s.spec.Release.WithOff(app.Working)
+	for range 2 {
+		s.restart()
+		s.eval("1")
+		require.Equal(t, "0", ask(due))
+	}
+	require.Empty(t, s.db.current().readPGBoss(s.context(), unknownOwners).Running)
+	next := s.nextRelease("green")
+	next.Schedulers = s.spec.Release.Schedulers
+	s.deploy(next.WithOff())
+	require.Equal(t, before, ask(all))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type program struct {
 	version   int
 	durable   bool // of a cache
 	offline   bool // its release has outbound traffic off
+	// hasBoss and workersOff describe its release too.
+	hasBoss, workersOff bool
 	// yieldsFiles is for a command of the next release, beside the app: see fenceUnlessFirst.
 	yieldsFiles bool
 	isCandidate bool // it is started by a deploy that is not decided
@@ -53,6 +56,7 @@ func (p program) isOfApp() bool { return p.volume == app.Web }
 
 func appProgram(s service.Service, source string, release app.Release, bundleDir string) program {
 	p := program{Service: s, source: source, volume: app.Web, version: release.Version, offline: isOffline(release), folders: foldersOf(release, bundleDir, s.Dir)}
+	p.hasBoss, p.workersOff = slices.Contains(release.Schedulers, app.PGBoss), release.IsOff(app.Working)
 	if release.OwnRoot {
 		p.imageRoot, p.seedsTmp = bundleDir, release.SeedsTmp
 	} else {

@@ -30,8 +30,9 @@ const bossSchemas = `SELECT quote_ident(nspname) FROM pg_type t JOIN pg_namespac
 
 // bossJobs has one snapshot, so that no job slips between two states. A dead letter that no worker has taken in time waits for a person.
 const bossJobs = `SELECT kind, left(name, 60), ceil(extract(epoch FROM least(greatest(start_after, 'epoch'), '5000-01-01')) * 1000) FROM (
-	(SELECT 'running' AS kind, name, start_after FROM %[1]s.job WHERE state = 'active' LIMIT 1)
-	UNION ALL (SELECT 'next', name, start_after FROM %[1]s.job WHERE state < 'active' AND start_after > now() - %[2]s ORDER BY start_after LIMIT 1)
+	(SELECT 'running' AS kind, name, start_after FROM %[1]s.job WHERE state = 'active' AND (start_after > ` + parkedAfter + `) IS NOT TRUE LIMIT 1)
+	UNION ALL (SELECT 'next', name, start_after FROM %[1]s.job WHERE state < 'active' AND start_after > now() - %[2]s
+		AND start_after < ` + parkedAfter + ` ORDER BY start_after LIMIT 1)
 	UNION ALL (SELECT 'overdue', name, start_after FROM %[1]s.job WHERE state < 'active' AND start_after <= now() - %[2]s AND (state = 'retry'
 		OR name NOT IN (SELECT dead_letter FROM %[1]s.queue WHERE dead_letter <> name)
 		AND name NOT IN (SELECT DISTINCT dead_letter FROM %[1]s.job WHERE dead_letter <> name)) LIMIT 1)) jobs`

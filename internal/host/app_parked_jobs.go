@@ -1,0 +1,45 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewell/internal/app"
+	"tidewell/internal/host/queues"
+	"tidewell/internal/host/service"
+)
+
+// beforeServing keeps a pg-boss in the server from the jobs that wait while the workers are off, as a fork's are.
+func (a *appPart) beforeServing(ctx context.Context, proc *process) (done func(), err error) {
+	switch {
+	case !proc.hasBoss || !slices.Contains(a.in.usedServers(), app.DB):
+	case !proc.workersOff:
+		if err := a.in.db.run(ctx, queues.UnparkBossJobs); err != nil { // as good as no app has any, so this stops no boot
+			a.in.log.Printf("any jobs of pg-boss that were put off while the workers were off stay so until the next boot: %v", err)
+		}
+	case a.in.currentRelease().IsOff(app.Working): // or else that release may go on, if this deploy fails
+		if err = a.in.db.run(ctx, queues.ParkBossJobs); err != nil {
+			return nil, fmt.Errorf("put off the jobs of pg-boss while the workers are off: %w", err)
+		}
+		a.in.log.Printf("the jobs that wait in pg-boss are put off until `tidewell turn on %s workers`", a.in.spec.ID.Name())
+	}
+	return func() {}, nil
+}
+
+// run runs SQL as the app.
+func (d *postgresPart) run(ctx context.Context, sql string) error {
+	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
+	defer cancel()
+	proc, err := d.ensure(ctx)
+	if err != nil {
+		return err
+	}
+	conn, err := proc.net.box.Dial(ctx, proc.Port)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return service.RunAsApp(conn, sql)
+}
