@@ -108,7 +108,9 @@ func TestSoIsAWriteThatTheyHadNotStoredAsCommitted(t *testing.T) {
 		file, log, err := wal.Open(disk.OS{}, replicaDir)
 		require.NoError(t, err)
 		defer file.Close()
-		log.Commit = log.LastData() - 1
+		earlier := log
+		earlier.Entries = log.Entries[:log.LastData()-1-log.Base.Index]
+		log.Commit = earlier.LastData() // which all three have
 		require.GreaterOrEqual(t, log.Commit, log.Base.Index)
 		log.Checkpoint = min(log.Checkpoint, log.Commit)
 		require.NoError(t, file.Rewrite(log, true))
