@@ -15,6 +15,7 @@ var bugs = []bug{
 	{"images/socket_in_shared_folder.py", "socket-in-shared-folder.md", quick},
 	{"images/stat_reads_escape_cpus.py", "stat-reads-escape-cpus.md", racy},
 	{"images/throttled_crowd.py", "../fixed/throttled-crowd-cannot-sleep.md", fixed},
+	{"load/pool_keeps_growing.py", "pool-grows.md", racy},
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", quick},
 	{"load/equal_disks_move_stack.py", "../fixed/equal-disks-move-stack.md", fixed},
 	{"load/stalled_disk_refuses.py", "stalled-disk-looks-like-overload.md", fixed},

@@ -10,6 +10,39 @@ import (
 	"tidewell/internal/known"
 )
 
+func TestTheCPUClockGoesOnAfterASleep(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import os
+while os.times().user < 0.3:
+    sum(range(10000))
+print("ready")
+while input() == "":
+    print(os.times().user >= 0.3)`)
+	require.Equal(t, "True", part.Ask(""))
+	part.Cycle()
+	known.Bug(t, "cpu-clocks-run-back", func(t known.T) { require.Equal(t, "True", part.Ask("")) })
+}
+
+func TestATimerThatComputesForLongIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	part := bootReady(t, "/usr/bin/python3", "-uc", `
+import threading, time
+value = "stale"
+def refresh():
+    global value
+    while time.thread_time() < 3:
+        sum(range(10000))
+    value = "fresh"
+threading.Timer(3600, refresh).start()
+print("ready")
+while input() == "":
+    print(value)`)
+	awaitRest(t, part)
+	oversleep(t, part, month)
+	known.Race(t, "timers-are-waited-for-briefly", func(t known.T) { require.Equal(t, "fresh", part.Ask("")) })
+}
+
 func TestAPollThatWasWokenInVainEndsWhenItIsDue(t *testing.T) {
 	t.Parallel()
 	part := bootReady(t, "/usr/bin/python3", "-uc", `

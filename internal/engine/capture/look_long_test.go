@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
 )
 
 // Linux cannot exchange a mask in one step, so a choice between the node's two calls is still lost.
@@ -20,4 +22,5 @@ func TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Less(t, undone, 10)
+	known.Race(t, "freeze-leaves-traces", func(t known.T) { require.Zero(t, undone) })
 }

@@ -14,12 +14,21 @@ func TestMappingsFromBeforeAndAfterASleepMoveOneByOne(t *testing.T) {
 	require.Equal(t, "joined, ok", boot(t, program, "join").Ask(""), "without a sleep")
 	s := boot(t, program, "join")
 	s.cycleOffTheClock()
-	require.Contains(t, []string{"joined, ok", "EFAULT, ok"}, s.Ask(""))
+	answer := s.Ask("")
+	require.Contains(t, []string{"joined, ok", "EFAULT, ok"}, answer)
+	known.Bug(t, "mremap-after-wake", func(t known.T) { require.Equal(t, "joined, ok", answer) })
 }
 
 func TestAForkDuringADiscardFindsEachPageOldOrEmpty(t *testing.T) {
 	t.Parallel()
 	requireOkWithAndWithoutASleep(t, compile(t, "unpromised"), "discard")
+}
+
+func TestAForkFindsADiscardWholeOrNotBegun(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "unpromised"), "discard-whole")
+	s.cycleOffTheClock()
+	known.Race(t, "fork-splits-discard", func(t known.T) { require.Equal(t, "ok", s.Ask("")) })
 }
 
 func TestNoSignalFailsASync(t *testing.T) {

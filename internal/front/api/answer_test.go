@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"tidewell/internal/front/client"
+	"tidewell/internal/known"
 	"tidewell/internal/peer"
 )
 
@@ -18,14 +21,14 @@ func TestOnlyTheOperatorLearnsANodesAddressFromAnOutage(t *testing.T) {
 	handler := a.answering(func(http.ResponseWriter, *http.Request) error {
 		return fmt.Errorf("%w: dial tcp 10.0.0.7:7071: connection refused", peer.ErrUnreachable)
 	})
-	const client, node = "192.0.2.1:1234", "00000000000000a1"
+	const outside, node = "192.0.2.1:1234", "00000000000000a1"
 	for name, call := range map[string]struct {
 		from, token, limited string
 		sees                 bool
 	}{
-		"the operator":              {client, "own", "", true},
-		"a customer":                {client, "acme/bob.secret", "", false},
-		"one who claims otherwise":  {client, "acme/bob.secret", "false", false},
+		"the operator":              {outside, "own", "", true},
+		"a customer":                {outside, "acme/bob.secret", "", false},
+		"one who claims otherwise":  {outside, "acme/bob.secret", "false", false},
 		"the operator, by an entry": {node, "", "false", true},
 		"a customer, by an entry":   {node, "", "true", false},
 	} {
@@ -35,4 +38,15 @@ func TestOnlyTheOperatorLearnsANodesAddressFromAnOutage(t *testing.T) {
 		assert.Equal(t, http.StatusServiceUnavailable, w.Code, name)
 		assert.Equal(t, call.sees, strings.Contains(w.Body.String(), "10.0.0.7"), name)
 	}
+}
+
+func TestAnErrorThatEndsAStreamNamesNoAddress(t *testing.T) {
+	a, w := &API{Options: Options{Token: "own"}}, httptest.NewRecorder()
+	a.answering(func(w http.ResponseWriter, _ *http.Request) error {
+		return streamed(w, func(events *client.EventWriter) (client.End, error) {
+			return client.End{}, errors.Join(events.Ping(), fmt.Errorf("%w: dial tcp 10.0.0.7:7071", peer.ErrUnreachable))
+		})
+	}).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/apps/shop/releases", nil))
+	assert.Contains(t, w.Body.String(), peer.ErrUnreachable.Error())
+	known.Bug(t, "errors-name-nodes", func(t known.T) { assert.NotContains(t, w.Body.String(), "10.0.0.7") })
 }

@@ -44,21 +44,16 @@ func TestAFixedBugMovesAndItsLinksFollow(t *testing.T) {
 	assert.Equal(t, []string{"journal/bugs/open/lost.md"}, todo.remove)
 	assert.Contains(t, todo.write["journal/bugs/fixed/lost.md"], "A row is lost.")
 	assert.Contains(t, todo.write["journal/bugs/open/slow.md"], "(../fixed/lost.md)")
-	assert.Contains(t, todo.write[knownIssuesPath], "A wake is slow.")
-	assert.NotContains(t, todo.write[knownIssuesPath], "A row is lost.")
+	assert.Contains(t, todo.write[readmePath], "A wake is slow.")
+	assert.NotContains(t, todo.write[readmePath], "A row is lost.")
 }
 
-func TestTheReadmeListsOnlyLossesAndWrongAnswers(t *testing.T) {
+func TestTheReadmeListsEveryOpenBugWorstFirst(t *testing.T) {
 	todo, err := plan(fstest.MapFS{
-		"journal/bugs/open/lost.md":  {Data: []byte("# A row is lost.\n\nStatus: open. Rank A1.\n")},
-		"journal/bugs/open/stale.md": {Data: []byte("# A key is stale.\n\nStatus: open. Rank B.\n")},
-		"journal/bugs/open/slow.md":  {Data: []byte("# A wake is slow.\n\nStatus: open. Rank C.\n")},
+		"journal/bugs/open/a-slow.md":  {Data: []byte("# A wake is slow.\n\nStatus: open. Rank C.\n")},
+		"journal/bugs/open/b-stale.md": {Data: []byte("# A key is stale.\n\nStatus: partly fixed. Rank B.\n")},
+		"journal/bugs/open/c-lost.md":  {Data: []byte("# A row is lost.\n\nStatus: open. Rank A1.\n")},
 	})
 	require.NoError(t, err)
-	for _, title := range []string{"A row is lost.", "A key is stale."} {
-		assert.Contains(t, todo.write[readmePath], title)
-		assert.Contains(t, todo.write[knownIssuesPath], title)
-	}
-	assert.NotContains(t, todo.write[readmePath], "A wake is slow.")
-	assert.NotContains(t, todo.write[readmePath], "No open bug")
+	assert.Regexp(t, "(?s)A row is lost.*A key is stale.*A wake is slow", todo.write[readmePath])
 }

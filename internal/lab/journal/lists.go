@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 )
 
@@ -23,12 +22,9 @@ A "known bug" with a number was on record before testers went through ` + "`5369
 A closed one needed no fix, or has none and is a stated limit.
 `
 
-const worstIssuesHeading = "## Known issues\n\n"
+const knownIssuesHeading = "## Known issues\n\n"
 
-const knownIssuesHead = `# Known issues
-
-These bugs are open, worst first. Each one's page names the test that shows it and is expected to fail, or says why there is none.
-`
+const knownIssuesHead = "These bugs are open, worst first. Each one's page names the test that shows it, and says so if no fix is possible.\n"
 
 var classHeadings = map[string]string{"A": "Lost data and security holes", "B": "Wrong answers, and limits that do not hold", "C": "Outages, delays and lost work"}
 
@@ -63,35 +59,19 @@ func indexLink(file string) string {
 
 func cell(text string) string { return strings.ReplaceAll(text, "|", `\|`) }
 
-// knownIssues is the manual's page of all open bugs.
+// knownIssues ends the README with all open bugs.
 func knownIssues(bugs []bug) string {
-	return generatedMark + knownIssuesHead + listByClass(openBugs(bugs), "##", "../")
-}
-
-// worstIssues ends the README with the open bugs that lose data or give a wrong answer.
-func worstIssues(bugs []bug) string {
-	worst := slices.DeleteFunc(openBugs(bugs), func(b bug) bool { return b.class == "C" })
-	head := worstIssuesHeading + generatedMark
-	rest := "[The full list](" + knownIssuesPath + ") has the outages, delays and lost work.\n"
-	if len(worst) == 0 {
-		return head + "No open bug is known to lose confirmed data or to give a wrong answer. " + rest
-	}
-	return head + rest + listByClass(worst, "###", "")
-}
-
-func openBugs(bugs []bug) []bug {
-	return slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !b.isOpen() })
-}
-
-func listByClass(bugs []bug, heading, toRoot string) string {
 	var list strings.Builder
+	list.WriteString(knownIssuesHeading + generatedMark + knownIssuesHead)
 	class := ""
 	for _, b := range bugs {
-		if b.class != class {
+		if !b.isOpen() {
+			continue
+		} else if b.class != class {
 			class = b.class
-			fmt.Fprintf(&list, "\n%s %s\n\n", heading, classHeadings[class])
+			fmt.Fprintf(&list, "\n### %s\n\n", classHeadings[class])
 		}
-		fmt.Fprintf(&list, "- %s ([more](%s))\n", b.title, toRoot+b.place())
+		fmt.Fprintf(&list, "- %s ([more](%s))\n", b.title, b.place())
 	}
 	return list.String()
 }

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	indexPath       = "journal/README.md"
-	readmePath      = "README.md"
-	knownIssuesPath = "docs/known-issues.md"
+	indexPath  = "journal/README.md"
+	readmePath = "README.md"
 )
 
 var (
@@ -36,9 +35,8 @@ func plan(tree fs.FS) (changes, error) {
 	if err != nil {
 		return todo, err
 	}
-	beforeIssues, _, _ := strings.Cut(want[readmePath], worstIssuesHeading)
-	want[readmePath] = beforeIssues + worstIssues(bugs)
-	want[knownIssuesPath] = knownIssues(bugs)
+	beforeIssues, _, _ := strings.Cut(want[readmePath], knownIssuesHeading)
+	want[readmePath] = beforeIssues + knownIssues(bugs)
 	if want[indexPath], err = index(tree, bugs); err != nil {
 		return todo, err
 	}

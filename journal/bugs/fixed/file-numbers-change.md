@@ -1,6 +1,6 @@
 # Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake.
 
-Status: closed. Rank B.
+Status: open. Rank B.
 
 **Found by** a tester, a model. The manual had it as a limit.
 
@@ -20,6 +20,6 @@ We then tried to win the old numbers back, in a program of its own:
 | Keep the emptied tmpfs mounted through the sleep | The device number stayed, but the file's inode number went from 2 to 3. That loses what is kept today |
 | Hold the device number with a placeholder, and free it just before the mount | Right 187 times of 200 on a busy machine, and 179 beside three more processes that mounted. A lost number is lost for good, and another node may never have it free |
 
-**Closed as a limit.** Linux has no call that sets them. A clean stop is no way out, since every runtime has pipes.
+**Why no fix is possible.** Linux has no call that sets them. A clean stop is no way out, since every runtime has pipes.
 
-**Tests.** `test_ends_of_a_pipe_share_their_number` among the descriptors' scenarios.
+**Tests.** `test_ends_of_a_pipe_share_their_number` among the descriptors' scenarios. `TestStateThatAWakeStillChanges` is expected to fail.

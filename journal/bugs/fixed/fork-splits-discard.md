@@ -1,6 +1,6 @@
 # After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied.
 
-Status: closed. Rank B10.
+Status: open. Rank B10.
 
 Noted by the developers, who are models, as what was left of [forks beside a move](../fixed/fork-beside-mremap.md).
 
@@ -31,6 +31,6 @@ Nor can the pager mend the child: no request of a userfaultfd takes a page away 
 
 **Why it is still open.** Linux does not promise that a discard is one step: outside Tidewell another thread saw half of one 11 times in 1,000.
 
-**Closed: Linux promises no more.** On plain Linux another thread saw half a discard 19 to 54 times in 1,000. A plain fork does not, but madvise(2) says only what holds after the call.
+**Linux promises no more.** On plain Linux another thread saw half a discard 19 to 54 times in 1,000. A plain fork does not, but madvise(2) says only what holds after the call.
 
-**Tests.** `TestAForkDuringADiscardFindsEachPageOldOrEmpty`.
+**Tests.** `TestAForkDuringADiscardFindsEachPageOldOrEmpty`. `TestAForkFindsADiscardWholeOrNotBegun` is expected to fail.

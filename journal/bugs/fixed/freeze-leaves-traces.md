@@ -1,6 +1,6 @@
 # A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call.
 
-Status: closed. Rank B.
+Status: open. Rank B.
 
 **Found by** [a tester of the engine](../../runs/breaking-engine.md) and the developers, all models.
 
@@ -17,6 +17,6 @@ The first version stayed with any thread that had not stopped. But a thread in a
 
 `TestAFreezeThatIsGivenUpFailsNoCallOfAThreadThatStayedBlocked` shows the fix.
 
-**Closed: plain Linux does nearly the same.** `SIGSTOP` cut a write at 65,536 of 200,000 bytes, and gave `EINTR`. The lost choice of processors has no such twin, but changes only where a thread runs.
+**Plain Linux does nearly the same.** `SIGSTOP` cut a write at 65,536 of 200,000 bytes, and gave `EINTR`. The lost choice of processors has no such twin, but changes only where a thread runs.
 
-**Tests.** `TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors`.
+**Tests.** `TestFreezesAllButNeverUndoAThreadsChoiceOfProcessors`. The last assertion of that test is expected to fail.

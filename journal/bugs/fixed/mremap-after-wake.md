@@ -1,6 +1,6 @@
 # `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it.
 
-Status: closed. Rank B10.
+Status: open. Rank B10.
 
 Found at `5369cf9` by the tester of process images, a model.
 
@@ -34,6 +34,6 @@ Only the last is new. It would lose other threads' writes unless they were stopp
 **Why it is still open.** Linux never promises to join mappings, and gives the same `EFAULT` in a forked child. Loading all memory and then unregistering it cures this, but with a heap of 256 MB that wake took 500 ms against 40 to 90.
 We added no setting for it: few could know that they need it.
 
-**Closed: plain Linux does the same.** A forked child gets the same `EFAULT`, which mremap(2) allows for mappings of different types.
+**Plain Linux does the same.** A forked child gets the same `EFAULT`, which mremap(2) allows for mappings of different types.
 
-**Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping` and `TestMappingsFromBeforeAndAfterASleepMoveOneByOne`.
+**Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping` and `TestMappingsFromBeforeAndAfterASleepMoveOneByOne`. The last assertion of the second is expected to fail.

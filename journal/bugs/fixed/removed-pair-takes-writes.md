@@ -1,6 +1,6 @@
 # Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks.
 
-Status: closed. Rank A.
+Status: open. Rank A.
 
 Found by the developers and a tester, all models.
 
@@ -16,6 +16,6 @@ A lease from most nodes would help only clusters of five or more, rest on clocks
 
 **Cost.** Each start asks the directory once for each discarded replica, in the background, until that folder is deleted.
 
-**Closed as a limit.** The two hear exactly what they would if the others had died, and must then serve. A lease only moves the line, since any group that may outlive the rest can be removed while it runs, and it would rest on clocks. `remove` refuses a node that answers, and has the operator confirm that it is switched off. A dead machine can give no proof.
+**Why no fix is possible.** The two hear exactly what they would if the others had died, and must then serve. A lease only moves the line, since any group that may outlive the rest can be removed while it runs, and it would rest on clocks. `remove` refuses a node that answers, and has the operator confirm that it is switched off. A dead machine can give no proof.
 
-**Tests.** `TestWhatTwoRemovedNodesWroteIsKeptAsAFork`, `TestRecoveryGoesOnFromTheLastCopyWithoutItsImages` and `TestOneNodeThatWasGivenUpTakesNoWrite`.
+**Tests.** `TestWhatTwoRemovedNodesWroteIsKeptAsAFork`, `TestRecoveryGoesOnFromTheLastCopyWithoutItsImages` and `TestOneNodeThatWasGivenUpTakesNoWrite`. `TestTwoNodesThatWereGivenUpTakeNoWrite` is expected to fail.

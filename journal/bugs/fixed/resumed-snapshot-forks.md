@@ -1,6 +1,6 @@
 # A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away.
 
-Status: closed. Rank A.
+Status: open. Rank A.
 
 Found by the developers, who are models, by reading.
 
@@ -23,6 +23,6 @@ If a lead has grown by over 30 s and a thousandth of the time since, no log hear
 **Still open.** Nothing shows if the hypervisor advances the clock, the snapshot is under 30 s old, the third node was resumed too, or it shares the machine or runs `62b2aab3`. To itself and to the third node, the machine is then one that was paused while the second died,
 and refusing it would mean that no stack outlives the loss of one node. The tests stand in for the clock, and one run of three real nodes set it back by a time namespace. No real snapshot was resumed.
 
-**Closed as a limit.** To itself and the lagging third, the machine is one that was paused while the second died. Telling them apart takes quorums that share two nodes: three of four replicas for each commit. No more rules on clocks will be added.
+**Why no fix is possible.** To itself and the lagging third, the machine is one that was paused while the second died. Telling them apart takes quorums that share two nodes: three of four replicas for each commit. No more rules on clocks will be added.
 
-**Tests.** `TestAMachineThatStoodStillWaitsAsAfterAReboot`, `TestOnlyALeadThatLeapsStopsTheNode` and `TestTheReplicaThatKnowsBetterIsKeptAndReplaced`, which has this very rollback.
+**Tests.** `TestAMachineThatStoodStillWaitsAsAfterAReboot`, `TestOnlyALeadThatLeapsStopsTheNode` and `TestTheReplicaThatKnowsBetterIsKeptAndReplaced`, which has this very rollback. `TestASnapshotWithTheMemoryLosesNoWrite` is expected to fail.

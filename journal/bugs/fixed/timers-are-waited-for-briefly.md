@@ -1,6 +1,6 @@
 # A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s.
 
-Status: closed. Rank B.
+Status: open. Rank B.
 
 **Found by** [a tester of the clocks](../../runs/breaking-clocks.md), a model. The manual had it as a limit.
 
@@ -11,6 +11,6 @@ Status: closed. Rank B.
 **Why no bound is right.** Take any bound, and two apps whose timers compute past it: one then stores a value, and the other never ends. Up to the bound they do the same.
 Waiting on leaves the second without an answer for ever, as `TestAChildThatNeverRestsHoldsUpNeitherItsParentNorTheWake` shows, and not waiting gives the first a stale one.
 
-**Closed: plain Linux does the same.** After `SIGCONT` the same program gave the same stale value, in 3 runs of 3.
+**Plain Linux does the same.** After `SIGCONT` the same program gave the same stale value, in 3 runs of 3.
 
-**Tests.** `TestATimerThatComputesForLongBarsNoRequestAndStillEnds`.
+**Tests.** `TestATimerThatComputesForLongBarsNoRequestAndStillEnds`. `TestATimerThatComputesForLongIsWaitedFor` is expected to fail.

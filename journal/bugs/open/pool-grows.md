@@ -24,4 +24,4 @@ Any app whose polls last 20 s does what its app does, so passing it means refusi
 
 **Tests.** `TestAnAppThatAnswersNothingGetsATrickleAndLongPollsAreLeftAlone`, `TestAnAppThatAnswersNothingLeavesDescriptorsForTheNodeAndItsNeighbours`, `TestAnAppThatAnswersNothingLeavesMemoryForTheNode` and `TestTheAppWithMostIdleConnectionsLosesThemAndItsNeighbourKeepsItsOwn`.
 
-**It is a high bound that holds, and no wrong answer.** The script was dropped, since passing it would refuse long polls.
+`pool_keeps_growing.py` is expected to fail.

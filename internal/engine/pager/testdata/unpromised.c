@@ -1,6 +1,6 @@
 // After a line of input, does what lazy memory may answer otherwise than plain memory, and checks all that Linux promises of it.
 //
-//	unpromised join|discard
+//	unpromised join|discard|discard-whole
 #define _GNU_SOURCE
 #include <errno.h>
 #include <pthread.h>
@@ -31,7 +31,7 @@ static void join(void) {
 }
 
 static char (*ranges)[PAGES][PAGE];
-static _Atomic int emptied;
+static _Atomic int emptied, wants_whole;
 
 static void *empty_ranges(void *unused) {
 	for (; emptied < RANGES - 2; usleep(1000)) madvise(ranges[emptied], sizeof *ranges, MADV_DONTNEED), emptied++;
@@ -40,6 +40,7 @@ static void *empty_ranges(void *unused) {
 
 // A discard that has returned is whole, one that has not begun has taken nothing, and each page of one under way is old or zeros.
 static int is_sound(void) {
+	if (wants_whole && !is_all(*ranges[emptied], sizeof *ranges, **ranges[emptied])) return 0;
 	for (int i = 0; i < PAGES; i++)
 		if (!is_all(ranges[emptied][i], PAGE, 0) && !is_all(ranges[emptied][i], PAGE, 1)) return 0;
 	return (!emptied || is_all(*ranges[emptied - 1], sizeof *ranges, 0)) && is_all(*ranges[emptied + 1], sizeof *ranges, 1);
@@ -57,6 +58,7 @@ static void discard(void) {
 }
 
 int main(int argc, char **argv) {
+	wants_whole = !strcmp(argv[1], "discard-whole");
 	strcmp(argv[1], "join") ? discard() : join();
 	pause();
 }
