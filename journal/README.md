@@ -24,6 +24,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [gate](design/gate.md) | A lone request's round of confirmation overlaps with its handler. Stands: yes. |
 | Data and ownership | [giving-up](design/giving-up.md) | Each place that removes something now goes by proof of damage, or by all that a replica's log names. |
 | Data and ownership | [idle-stacks](design/idle-stacks.md) | A database or cache is made at its first connection, and new databases share their blocks, which cuts an empty app from 112 MiB to 6.5. |
+| Data and ownership | [keeping-a-step-inside](design/keeping-a-step-inside.md) | While a migration that nobody wrote runs, the gateway passes only the connections that it sees to be another process's. |
 | Data and ownership | [life-cycle](design/life-cycle.md) | How `stack` became a pure `life`, a pure `home` and `epoch`, what the simulation found, and what was left as it was. |
 | Data and ownership | [log-per-stack](design/log-per-stack.md) | One dormant Raft group for each stack; a rested leader resumes its term. Stands: yes. |
 | Data and ownership | [log-storage](design/log-storage.md) | One file for each log, which tells a torn write from damage. Stands: yes. |
@@ -33,14 +34,16 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [old-disks](design/old-disks.md) | A mark in the machine's memory shows that a log is current; without one, the other voters must bound what it can have forgotten. |
 | Data and ownership | [one-short-disk](design/one-short-disk.md) | A quorum with room outvotes a short disk, which is left behind and moved, and a new disk fills as far as its neighbours. |
 | Data and ownership | [one-sync](design/one-sync.md) | Frames are written over salted filler, so a torn one shows by the filler that is left, and no second sync is needed. |
+| Data and ownership | [order-of-changes](design/order-of-changes.md) | A change names the release and the home's time that it began from; the log orders it, and the clock only breaks ties. |
 | Data and ownership | [ownership](design/ownership.md) | Owner, writes and images are records in one log, with no lease. Stands: yes. |
 | Data and ownership | [pinned-settings](design/pinned-settings.md) | A command filter, loaded through Redis's module API, refuses the settings that would undo or fake persistence. |
 | Data and ownership | [points](design/points.md) | A point keeps a volume's root with the set of its slots, so marking and rewinding cost no data. |
 | Data and ownership | [pooled-packages](design/pooled-packages.md) | After a deploy, the files of packages and their frames in the archive become hard links into a pool. Nothing can name an entry of it. Stands: yes. |
-| Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | A voter that is down becomes a learner when another stops in good order, or after five minutes if it is not replaced. Deposits of marks lost writes, and were removed. |
+| Data and ownership | [reboot-beside-dead-node](design/reboot-beside-dead-node.md) | A voter that is down becomes a learner when another stops in good order, or after five minutes. Deposits of marks lost writes, and were removed. |
 | Data and ownership | [recovery](design/recovery.md) | Going on from the last copy takes an operator's order. Stands: yes. |
 | Data and ownership | [releases](design/releases.md) | A release is one archive, named by its digest. Stands: yes. |
 | Data and ownership | [rollback](design/rollback.md) | Founding needs every seed; a counter catches old disks. Stands: yes. |
+| Data and ownership | [seats](design/seats.md) | One package says who counts as a replica. The better of two sound logs goes on without a third voter that is removed, full or damaged, at any step of a change. |
 | Data and ownership | [settings-without-a-build](design/settings-without-a-build.md) | `settings` makes an ordinary release, and the node adds a missing folder to the files that it has. |
 | Data and ownership | [shared-release-files](design/shared-release-files.md) | A release's archive holds what has changed, and names the rest in an earlier release or a runtime, to which they become hard links. |
 | Data and ownership | [sites-are-named](design/sites-are-named.md) | Only a known builder's output, a named folder or a folder of nothing but pages is published, and git says what to leave out. |
@@ -50,6 +53,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [suspension](design/suspension.md) | It stands in the stack's own state, which a wake reads anyway, and it does not refuse claims. |
 | Data and ownership | [usage](design/usage.md) | An owner reports its epoch's total every 45 s and in its seal, and a replica reports what it saw outside any epoch. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
+| Data and ownership | [wal-level](design/wal-level.md) | `wal_level=minimal` lost sequences' values. Only a restore's new cluster keeps it. Stands: yes. |
 | Data and ownership | [who-gives-way](design/who-gives-way.md) | A short disk costs automatic points and then writes, but never a mark. |
 | Data and ownership | [whose-variable](design/whose-variable.md) | A release records which variables came from a file, and a file changes only those. |
 | Data and ownership | [writable-folders](design/writable-folders.md) | Folders of a release are mounts of the volume or of `/tmp`, and a persisted one follows the release only until the app writes there. |
@@ -136,6 +140,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [paired-storms](design/paired-storms.md) | A seed repeats a storm for two programs, counts judge it, and each slow wait is split by its critical path. Stands: yes. |
 | Tests and measurements | [promises-settled](design/promises-settled.md) | Where the manual contradicted itself, or promised less than was asked: what is fixed, what is a known issue, and what is a limit. Stands: yes. |
 | Tests and measurements | [test-lanes](design/test-lanes.md) | Why `make test` compiles first and then runs three pinned lanes, with each package's time before and after. |
+| The cluster and its front | [agreed-clock](design/agreed-clock.md) | One clock for each node, checked against up to four others, with a best guess, an earliest and a latest time. |
 | The cluster and its front | [asking-the-app](design/asking-the-app.md) | A deploy needs an HTTP answer, from the front page if its files are new, and the platform's own calls follow redirects within the app. |
 | The cluster and its front | [certificates-ahead](design/certificates-ahead.md) | The node that heads a shard of the directory renews the issued certificates in it, with no handshake and no wake. |
 | The cluster and its front | [customers-dashboard](design/customers-dashboard.md) | The page lists a token's calls from `GET /v1/caller`, and reads what is audited only when asked. |
@@ -258,6 +263,16 @@ A closed one needed no fix, or has none and is a stated limit.
 
 | Entry | Rank | Bug | Status |
 |---|---|---|---|
+| [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks. | open |
+| [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away. | open |
+| [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
+| [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | open |
+| [commands-have-own-tmp](bugs/open/commands-have-own-tmp.md) | B | A lock in `/tmp` keeps no two commands apart, and a command cannot clear the app's scratch folders, since each has its own. | open |
+| [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | open |
+| [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | open |
+| [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | open |
+| [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
+| [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
@@ -272,16 +287,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [crash-delays-rq-jobs](bugs/open/crash-delays-rq-jobs.md) | C | After a crash, the jobs of an app with RQ's scheduler wait for up to a minute. | open |
 | [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
 | [drain-holds-a-stack](bugs/open/drain-holds-a-stack.md) | C | A drain that meets a sleep and a move of one stack can hold its requests for almost 7 s. | open |
+| [errors-name-nodes](bugs/open/errors-name-nodes.md) | C | A customer can read a node's address or path in the error of a deploy or command, or in a 500. | partly fixed |
 | [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
-| [filled-volume-in-used-data](bugs/open/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | open |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | C | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
 | [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | partly fixed |
-| [idle-stack-cpu](bugs/open/idle-stack-cpu.md) | C | An awake stack that does nothing takes about 0.6 of the CPU that it did, and the aim is half. | partly fixed |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
@@ -292,20 +305,12 @@ A closed one needed no fix, or has none and is a stated limit.
 | [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
-| [pair-with-damaged-log](bugs/open/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
-| [pooled-damage-waits-for-sweep](bugs/open/pooled-damage-waits-for-sweep.md) | C | Other apps read a damaged package file for up to ten minutes after one app's copy has been mended. | open |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
-| [release-of-404s-goes-live](bugs/open/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
-| [roll-check-ignores-placement](bugs/open/roll-check-ignores-placement.md) | C | `tidelab chaos` ends a run if `roll` restarts a node while another is away, even if the two share no stack. | open |
 | [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
-| [shared-link-with-dots](bugs/open/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | open |
-| [short-cycle-writes-much](bugs/open/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | open |
-| [short-disk-holds-archive-back](bugs/open/short-disk-holds-archive-back.md) | C | While an app's only disk, or two of its three, are down to the last 96 to 288 MiB, its writes are archived only once it sleeps, and a large app's hours later. | partly fixed |
 | [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node. | partly fixed |
-| [sidekiq-behind-proxy](bugs/open/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy can be frozen with no wake. | open |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself. | partly fixed |
@@ -323,6 +328,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | C | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
+| [zone-crash-meets-move](bugs/open/zone-crash-meets-move.md) | C | A zone that crashes while a replica moves within it takes the app's quorum. | open |
 
 ### Fixed
 
@@ -357,6 +363,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [absent-founder-cannot-vote](bugs/fixed/absent-founder-cannot-vote.md) | A | An app that was made while a node was down did not survive one more fault. | fixed |
 | [any-exit-gave-redis-file-up](bugs/fixed/any-exit-gave-redis-file-up.md) | A | `deploy --redis volatile` threw away a file that loads | fixed |
 | [app-founded-again](bugs/fixed/app-founded-again.md) | A | An app that had no quorum could be founded again, empty, under its own ID. | fixed |
+| [app-json-sample-goes-live](bugs/fixed/app-json-sample-goes-live.md) | A | A sample password from `app.json` went live, a required blank was skipped, and an add-on's name was dropped. | fixed |
 | [app-without-history-not-archived](bugs/fixed/app-without-history-not-archived.md) | A | An app with `--history none` was not archived. | fixed |
 | [archive-damage-shows-late](bugs/fixed/archive-damage-shows-late.md) | A | Damage in the archive showed only at a restore, and a lost object only after an hour. | fixed |
 | [archive-deletes-rival-history](bugs/fixed/archive-deletes-rival-history.md) | A | A stack that went back made the archive hide its newer data, and delete it a day later | fixed |
@@ -364,21 +371,31 @@ A closed one needed no fix, or has none and is a stated limit.
 | [archive-lag-lost-with-home](bugs/fixed/archive-lag-lost-with-home.md) | A | A crash or a move left writes out of the archive, with no lag shown | fixed |
 | [backup-across-refork](bugs/fixed/backup-across-refork.md) | A | A backup held one app's rows and another's files. | fixed |
 | [backup-across-rewind](bugs/fixed/backup-across-rewind.md) | A | A backup beside a rewind succeeded, and lacked files | fixed |
+| [backup-lacks-generated-key](bugs/fixed/backup-lacks-generated-key.md) | A | A backup lacked the key that `deploy` had made, so restored data could not be read. | fixed |
 | [bare-note-destroys-origin](bugs/fixed/bare-note-destroys-origin.md) | A | A note that only a copy was destroyed could get the stack itself deleted. | fixed |
+| [build-cache-keeps-built-code](bugs/fixed/build-cache-keeps-built-code.md) | A | A deploy ran the last build's code, or a destroyed app's. | fixed |
 | [build-cache-passes-on](bugs/fixed/build-cache-passes-on.md) | A | A name's next owner got the last one's build. | fixed |
 | [build-leaves-its-folder](bugs/fixed/build-leaves-its-folder.md) | A | A build could overwrite or read any file of its node. | fixed |
 | [built-site-hides-server](bugs/fixed/built-site-hides-server.md) | A | A built site published the PHP among its assets, or took the place of the server beside it. | fixed |
+| [cgroup-outlives-tenant](bugs/fixed/cgroup-outlives-tenant.md) | A | An app got a cgroup with an earlier tenant's counters and cached files. | fixed |
 | [closed-connection-loses-bytes](bugs/fixed/closed-connection-loses-bytes.md) | A | Some minutes after a wake, most unread bytes of a closed TCP connection were gone. | fixed |
 | [copied-database-gets-journal](bugs/fixed/copied-database-gets-journal.md) | A | A deploy put a developer's SQLite journal beside the live database. | fixed |
 | [crash-loses-sidekiq-job](bugs/fixed/crash-loses-sidekiq-job.md) | A | A crash loses the job that Sidekiq is running. | closed |
+| [cut-demotion-needs-recover](bugs/fixed/cut-demotion-needs-recover.md) | A | A demotion that a hand-over cuts short leaves a pair that `remove` cannot save, and `recover` then empties a durable cache. | fixed |
+| [cut-keeper-stops-roster](bugs/fixed/cut-keeper-stops-roster.md) | A | If the roster's keeper alone could not reach the store, no node wrote the roster. | fixed |
 | [damage-never-rechecked](bugs/fixed/damage-never-rechecked.md) | A | Replicas that had all been marked as damaged stayed so for good, though their data was whole. | fixed |
 | [damaged-point-stops-copies](bugs/fixed/damaged-point-stops-copies.md) | A | A bad block in an old point kept a last replica from being copied or recovered. | fixed |
 | [damaged-release-archived](bugs/fixed/damaged-release-archived.md) | A | A damaged release was archived as it was, and the app could not be restored | fixed |
+| [data-holds-other-volumes](bugs/fixed/data-holds-other-volumes.md) | A | An image that served or swept its `/data` published or deleted its other volumes. | fixed |
+| [demotion-beside-full-disk](bugs/fixed/demotion-beside-full-disk.md) | A | A demotion beside a full or short disk leaves two good disks without a quorum. | fixed |
 | [destroy-not-fenced](bugs/fixed/destroy-not-fenced.md) | A | A node that had been paused or cut off could delete a live app from every replica. | fixed |
 | [destroy-on-full-disks-not-fenced](bugs/fixed/destroy-on-full-disks-not-fenced.md) | A | If disks commit nothing and the home is cut off in a `destroy`, the app could serve again, and was deleted when the cut healed. | fixed |
 | [dotenv-turns-on-development](bugs/fixed/dotenv-turns-on-development.md) | A | A laptop's `.env` turned development mode on in production. | fixed |
+| [drain-forgets-waiting-point](bugs/fixed/drain-forgets-waiting-point.md) | A | After a drain, nobody uploaded a sleeping app's waiting point for ten minutes. | fixed |
 | [durable-switch-loses-keys](bugs/fixed/durable-switch-loses-keys.md) | A | A deploy that made Redis durable emptied it if the home's disk was short. | fixed |
+| [earlier-point-ends-suspension](bugs/fixed/earlier-point-ends-suspension.md) | A | An earlier point of a suspended app came back from the archive running. | fixed |
 | [earlier-release-starts](bugs/fixed/earlier-release-starts.md) | A | An earlier release started on a folder that a later one had written | fixed |
+| [empty-app-flag-covers-all](bugs/fixed/empty-app-flag-covers-all.md) | A | `tokens create --app ''` made a token for all of an account's apps. | fixed |
 | [express-script-is-published](bugs/fixed/express-script-is-published.md) | A | A site published an Express script that lay in `public`. | fixed |
 | [failed-restore-drops-way-back](bugs/fixed/failed-restore-drops-way-back.md) | A | A restore that failed dropped the way back from the last one, and every mark. | fixed |
 | [failed-rewind-comes-later](bugs/fixed/failed-rewind-comes-later.md) | A | A rewind that had failed happened seconds later | fixed |
@@ -386,11 +403,16 @@ A closed one needed no fix, or has none and is a stated limit.
 | [flask-skips-its-wsgi-file](bugs/fixed/flask-skips-its-wsgi-file.md) | A | A Flask app was started by its bare factory, without the settings of its `wsgi.py`. | fixed |
 | [folders-dated-1970](bugs/fixed/folders-dated-1970.md) | A | Every folder of a release was dated 1970. | fixed |
 | [guessed-site-leaks](bugs/fixed/guessed-site-leaks.md) | A | A site published the source of a server that was on no list, and files that git ignores. | fixed |
+| [guessed-step-reaches-outside](bugs/fixed/guessed-step-reaches-outside.md) | A | A first deploy seeded or migrated a live database elsewhere. | fixed |
 | [half-upgrade-splits-home](bugs/fixed/half-upgrade-splits-home.md) | A | In a half-finished upgrade an app had two homes, and lost what it wrote in one. | fixed |
 | [half-upgrade-visitors-local](bugs/fixed/half-upgrade-visitors-local.md) | A | After a sleep in a half-finished upgrade, an app saw its visitors as 127.0.0.1. | fixed |
 | [heartbeat-wait-harms-sleep](bugs/fixed/heartbeat-wait-harms-sleep.md) | A | The wait for Sidekiq's heartbeat lost wakes, froze work, and made a stopping node lose caches | fixed |
 | [home-database-lost](bugs/fixed/home-database-lost.md) | A | A database in the home folder lost every row at the first sleep. | fixed |
 | [idle-connections-wipe-neighbours](bugs/fixed/idle-connections-wipe-neighbours.md) | A | A node that was short of descriptors threw sleeping apps' images away. | fixed |
+| [image-link-moves-volume](bugs/fixed/image-link-moves-volume.md) | A | A `VOLUME` behind a link began empty when a later image changed the link. | fixed |
+| [image-moves-home](bugs/fixed/image-moves-home.md) | A | A later image could move an app's home, so that it began without its files. | fixed |
+| [java-home-is-memory](bugs/fixed/java-home-is-memory.md) | A | A Java app with its own `HOME` kept its files in `/tmp`, and lost them at the next boot. | fixed |
+| [late-old-node-escapes-account](bugs/fixed/late-old-node-escapes-account.md) | A | A late node of an earlier release took customers' apps out of bills and suspensions. | fixed |
 | [late-old-node-undoes-removals](bugs/fixed/late-old-node-undoes-removals.md) | A | A restore undid what was revoked or destroyed through an earlier release that had joined late. | fixed |
 | [live-app-archived-as-destroyed](bugs/fixed/live-app-archived-as-destroyed.md) | A | The archive called a live app destroyed, and a whole restore left it out. | fixed |
 | [lone-clock-drops-marks](bugs/fixed/lone-clock-drops-marks.md) | A | A clock that jumped ahead dropped the marks of an app with one replica. | fixed |
@@ -402,6 +424,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [mend-deletes-good-files](bugs/fixed/mend-deletes-good-files.md) | A | The mending of a release deleted good files. | fixed |
 | [missing-row-in-fleet-run](bugs/fixed/missing-row-in-fleet-run.md) | A | In the run on 827 machines one stack lacked a seeded row. | closed |
 | [no-start-stays-volatile](bugs/fixed/no-start-stays-volatile.md) | A | `deploy --no-start` left Redis volatile. | fixed |
+| [old-disk-refills-former-partner](bugs/fixed/old-disk-refills-former-partner.md) | A | A replica on an old disk gives a copy to a node that has left its group, which later vouches for it, and acknowledged writes are lost. | fixed |
 | [old-file-removal-rolled-back](bugs/fixed/old-file-removal-rolled-back.md) | A | A takeover brought back a file that was synced before a sleep and removed after it. | fixed |
 | [old-members-revive](bugs/fixed/old-members-revive.md) | A | An old disk and a former member that returns could serve old rows, and displace the newer replicas. | fixed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
@@ -411,35 +434,46 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-passes-over-silent-copy](bugs/fixed/recover-passes-over-silent-copy.md) | A | `recover` could pass over a newer copy on a silent node. | fixed |
 | [recovered-shard-repeats-tenures](bugs/fixed/recovered-shard-repeats-tenures.md) | A | After a shard's recovery, a token of a name's earlier owner worked on the next owner's app. | fixed |
 | [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
-| [removed-pair-takes-writes](bugs/fixed/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks. | closed |
+| [rename-after-syncfs-is-lost](bugs/fixed/rename-after-syncfs-is-lost.md) | A | A crash took back the answered renaming of a file that `syncfs` had synced. | fixed |
 | [repeated-restore-forgets-domains](bugs/fixed/repeated-restore-forgets-domains.md) | A | A repeated `restore-cluster` never brought back the domains that the first had left out. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
 | [request-hides-in-body](bugs/fixed/request-hides-in-body.md) | A | A request with forged headers hid in a body that the app did not read. | fixed |
 | [restart-deletes-release](bugs/fixed/restart-deletes-release.md) | A | A restart could delete the current release from every replica. | fixed |
 | [restore-doubles-nameless-app](bugs/fixed/restore-doubles-nameless-app.md) | A | `restore-cluster` put the archive's older copy in the place of a living app that had lost its name. | fixed |
+| [restore-lifts-disk-ceiling](bugs/fixed/restore-lifts-disk-ceiling.md) | A | Beside a restore, an app could take three times its disk limit, and keep it. | fixed |
 | [restore-loses-way-back](bugs/fixed/restore-loses-way-back.md) | A | A restore could drop its own way back and every mark, and that point lacked what was written during the load. | fixed |
+| [restore-revives-revoked-token](bugs/fixed/restore-revives-revoked-token.md) | A | A restore brought back a token that was revoked in the last seconds, and a suspended app served during `recover`. | fixed |
 | [restore-takes-former-lineage](bugs/fixed/restore-takes-former-lineage.md) | A | After a partial loss, `restore-cluster` brought back a former cluster's data, and tokens that had been revoked since. | fixed |
 | [restored-token-covers-next-owner](bugs/fixed/restored-token-covers-next-owner.md) | A | A restored token covered the next owner of a destroyed app's name. | fixed |
-| [resumed-snapshot-forks](bugs/fixed/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away. | closed |
+| [returned-last-write-dropped](bugs/fixed/returned-last-write-dropped.md) | A | After a `recover`, a returning node's last confirmed write was taken for one that nobody misses. | fixed |
+| [returned-writes-not-offered](bugs/fixed/returned-writes-not-offered.md) | A | Writes on removed machines that came back were never offered, if their app had been restored from the archive meanwhile. | fixed |
 | [reused-name-hides-archived-app](bugs/fixed/reused-name-hides-archived-app.md) | A | A later app of the same name hid an earlier one in the archive | fixed |
 | [rewind-drops-its-undo](bugs/fixed/rewind-drops-its-undo.md) | A | A rewind to a release with a smaller disk limit dropped the point that undoes it | fixed |
 | [rewrite-drops-pending-entries](bugs/fixed/rewrite-drops-pending-entries.md) | A | A rewrite of Redis's file dropped pending entries of streams | fixed |
+| [rotten-object-stops-archive](bugs/fixed/rotten-object-stops-archive.md) | A | One rotten object in an S3 store stopped a whole restore, or all uploads. | fixed |
 | [seal-names-run-image](bugs/fixed/seal-names-run-image.md) | A | An eviction can seal an image that a deploy has just run. | fixed |
 | [second-failure-deletes-kept-file](bugs/fixed/second-failure-deletes-kept-file.md) | A | A second failed deploy overwrote the only copy of a store, which the first had put aside. | fixed |
+| [sequences-go-back](bugs/fixed/sequences-go-back.md) | A | A crash, a fork or a rewind took a sequence back behind rows that were confirmed. | fixed |
 | [server-exit-kills-workers](bugs/fixed/server-exit-kills-workers.md) | A | A worker's running job was lost when the app's server exited. | fixed |
 | [shared-blocks-fill-disks](bugs/fixed/shared-blocks-fill-disks.md) | A | Forks and restores could fill a disk to its last byte | fixed |
+| [short-disk-drops-bills](bugs/fixed/short-disk-drops-bills.md) | A | Beside any short disk, a destroy in an outage deleted the app's bill. | fixed |
 | [short-disk-drops-young-marks](bugs/fixed/short-disk-drops-young-marks.md) | A | One replica's short disk dropped an app's marks and ways back on all replicas | fixed |
+| [short-disks-drop-small-points](bugs/fixed/short-disks-drop-small-points.md) | A | Two short disks dropped all of an app's automatic points, however little they held. | fixed |
 | [short-home-empties-cache](bugs/fixed/short-home-empties-cache.md) | A | A home that was short of disk stopped an app that was serving well, and dropped its volatile cache. | fixed |
+| [silence-lifts-suspension](bugs/fixed/silence-lifts-suspension.md) | A | A suspended app's token could change its domains while the app's nodes were away. | fixed |
+| [site-publishes-bundled-server](bugs/fixed/site-publishes-bundled-server.md) | A | A site published the server that its build had bundled. | fixed |
 | [site-publishes-other-servers](bugs/fixed/site-publishes-other-servers.md) | A | A server beside `index.html` was published if its file had an unusual name. | fixed |
 | [site-publishes-secrets](bugs/fixed/site-publishes-secrets.md) | A | A site published a server's source, variables or hidden files. | fixed |
 | [source-published-as-site](bugs/fixed/source-published-as-site.md) | A | A server's or a build's source could still be published as a site. | fixed |
 | [spare-keys-answer-tunnel](bugs/fixed/spare-keys-answer-tunnel.md) | A | After `prepare-reboot`, a cache could lack a write that it had confirmed through a tunnel. | fixed |
+| [stale-replica-destroys-suspended-fork](bugs/fixed/stale-replica-destroys-suspended-fork.md) | A | A replica that had missed a suspension destroyed the fork at its `--ttl`. | fixed |
 | [static-page-loses-jobs](bugs/fixed/static-page-loses-jobs.md) | A | Under a static maintenance page, a durable Redis became volatile and could lose its jobs. | fixed |
 | [stop-abandons-upload](bugs/fixed/stop-abandons-upload.md) | A | An orderly stop cut off the archive's upload of the point that it had just made. | fixed |
 | [stop-cuts-sidekiq-short](bugs/fixed/stop-cuts-sidekiq-short.md) | A | A deploy or restart lost a Sidekiq job if Sidekiq's timeout was raised, or it ran from the `web` line. | fixed |
 | [stop-kills-running-task](bugs/fixed/stop-kills-running-task.md) | A | A stop killed the child that was doing a worker's job. | fixed |
 | [store-in-subfolders-mixed](bugs/fixed/store-in-subfolders-mixed.md) | A | A deploy replaced one subfolder of a live store. | fixed |
 | [stuck-shard-freezes-roster](bugs/fixed/stuck-shard-freezes-roster.md) | A | One shard without a quorum kept all revocations out of the archive. | fixed |
+| [survivor-ends-restored-cluster](bugs/fixed/survivor-ends-restored-cluster.md) | A | One survivor of a lost cluster could end the cluster that had been restored in its place. | fixed |
 | [sync-unseen-while-arming](bugs/fixed/sync-unseen-while-arming.md) | A | A `sync()` that a signal cut short went unseen, if another had come while the node's poll was being armed. | fixed |
 | [thaw-kills-exec](bugs/fixed/thaw-kills-exec.md) | A | A process with threads that called `exec` just as it was thawed was killed. | fixed |
 | [torn-redis-transaction](bugs/fixed/torn-redis-transaction.md) | A | One kill made a durable Redis drop every later write, or apply half of a transaction | fixed |
@@ -448,12 +482,15 @@ A closed one needed no fix, or has none and is a stated limit.
 | [two-versions-lose-writes](bugs/fixed/two-versions-lose-writes.md) | A | Two versions shared `/data` in every deploy, which lost synced writes, or failed on a lock. | fixed |
 | [undecided-verb-repeated](bugs/fixed/undecided-verb-repeated.md) | A | A rewind whose outcome was unknown could be run twice | fixed |
 | [undo-lacks-durable-cache](bugs/fixed/undo-lacks-durable-cache.md) | A | Undoing a rewind did not bring back a durable cache's jobs. | fixed |
+| [unexpanded-switch-is-on](bugs/fixed/unexpanded-switch-is-on.md) | A | `FLASK_DEBUG=${DEBUG:-1}` in `.env` showed visitors Flask's debugger. | fixed |
+| [upgrade-changes-values](bugs/fixed/upgrade-changes-values.md) | A | `db upgrade` changed generated values and the order of columns without a word, and could fail only after it had stopped the app. | fixed |
 | [volume-in-tmp-is-memory](bugs/fixed/volume-in-tmp-is-memory.md) | A | An image's `VOLUME` beneath `/tmp` was memory, so a boot emptied it. | fixed |
 | [waiting-neighbour-is-silent](bugs/fixed/waiting-neighbour-is-silent.md) | A | A first node on an empty or old disk started alone although a former neighbour was running | fixed |
 | [way-back-dropped](bugs/fixed/way-back-dropped.md) | A | A rewind's way back was dropped for the app's own room, with no warning | fixed |
 | [wiped-seed-founds-again](bugs/fixed/wiped-seed-founds-again.md) | A | A single seed whose whole machine is installed again while it is cut off founds a second cluster, whose apps later become forks. | fixed |
 | [workers-off-drops-jobs](bugs/fixed/workers-off-drops-jobs.md) | A | With its workers turned off, an app lost its waiting jobs in a crash | fixed |
 | [wrong-clock-drops-points](bugs/fixed/wrong-clock-drops-points.md) | A | One node's wrong clock dropped the points of every app that it was home to | fixed |
+| [wrong-clock-spoils-bills](bugs/fixed/wrong-clock-spoils-bills.md) | A | One wake under a wrong clock spoiled past bills for good. | fixed |
 | [ws-server-is-published](bugs/fixed/ws-server-is-published.md) | A | A site published a `ws` server that lay in `public`. | fixed |
 | [shared-app-connections](bugs/fixed/shared-app-connections.md) | B1 | One user got another's answer, or ran with another's cookie, over a kept connection to the app | fixed |
 | [backup-beside-freeze](bugs/fixed/backup-beside-freeze.md) | B2 | A backup of `/data` that met a drain or a stop crashed the node | fixed |
@@ -492,9 +529,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [clock-runs-back](bugs/fixed/clock-runs-back.md) | B10 | `CLOCK_MONOTONIC` can run backwards across a sleep. | fixed |
 | [finisher-stops-unwinding](bugs/fixed/finisher-stops-unwinding.md) | B10 | A thread that was half-way through a blocking write or receive at a sleep runs no C++ destructors if it is cancelled before that call ends. | fixed |
 | [finisher-takes-reset](bugs/fixed/finisher-takes-reset.md) | B10 | If a TCP peer resets a blocking transfer that was half-way at a sleep, the next read finds a clean end instead of the reset, and the next write raises `SIGPIPE`. | fixed |
-| [fork-splits-discard](bugs/fixed/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | closed |
 | [memfd-seals](bugs/fixed/memfd-seals.md) | B10 | A memfd made with `MFD_NOEXEC_SEAL` is read-only after a wake. | fixed |
-| [mremap-after-wake](bugs/fixed/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | closed |
 | [node-clock-fix-dropped](bugs/fixed/node-clock-fix-dropped.md) | B10 | A `Procfile` line that contains `-permission` makes Node's `performance` clock fall behind at every sleep. | fixed |
 | [pause-lifts-call-mask](bugs/fixed/pause-lifts-call-mask.md) | B10 | When the node pauses an app, a signal that only the mask of an `epoll_pwait`, `ppoll`, `pselect` or `sigsuspend` blocks runs its handler; and at a wake an ignored signal can end such an `epoll_pwait`. | closed |
 | [pi-mutex-aborts](bugs/fixed/pi-mutex-aborts.md) | B10 | An app with a thread that waits for a priority-inheriting mutex aborts at its wake. | fixed |
@@ -533,21 +568,28 @@ A closed one needed no fix, or has none and is a stated limit.
 | [archive-called-current](bugs/fixed/archive-called-current.md) | B | The archive called apps current that a restore gave back wrong, or not at all | fixed |
 | [asked-runtime-not-run](bugs/fixed/asked-runtime-not-run.md) | B | A version in a form that the client did not know was neither run nor refused. | fixed |
 | [blank-wipes-secret](bugs/fixed/blank-wipes-secret.md) | B | A blank `SECRET_KEY_BASE=` in `.env` failed a Rails app's second deploy. | fixed |
+| [brief-stall-boots](bugs/fixed/brief-stall-boots.md) | B | After one stack had left a stalled disk, a stall of 2 s booted the next; and all requests of a stall ended as 502. | fixed |
 | [broken-release-replaces-stopped-app](bugs/fixed/broken-release-replaces-stopped-app.md) | B | A release with a broken front page replaced a working one that was stopped. | fixed |
+| [build-evicts-neighbours](bugs/fixed/build-evicts-neighbours.md) | B | One app's large build threw its neighbours off their node. | fixed |
 | [call-outlives-entry](bugs/fixed/call-outlives-entry.md) | B | A call went on at the app's home after the node that it came through was lost, and its client was not told that it might. | fixed |
 | [cancelled-deploy-mixes-files](bugs/fixed/cancelled-deploy-mixes-files.md) | B | A cancelled deploy left a mix of two releases' files. | fixed |
+| [celery-beat-unseen](bugs/fixed/celery-beat-unseen.md) | B | An app slept through the tasks of a beat that a script had started. | fixed |
 | [cgo-keeps-old-code](bugs/fixed/cgo-keeps-old-code.md) | B | A Go redeploy kept the old C code of a cgo package's subfolder. | fixed |
+| [changed-file-gets-old-time](bugs/fixed/changed-file-gets-old-time.md) | B | A reverted file was older than the one that it replaced, and a copied package was dated 2000. | fixed |
+| [client-cache-outlives-expiry](bugs/fixed/client-cache-outlives-expiry.md) | B | After a wake, a Redis client's own cache served keys that had expired in the sleep. | fixed |
+| [close-hides-failed-answer](bugs/fixed/close-hides-failed-answer.md) | B | After a small `POST`, an answer that Jetty broke off reached the client as a whole one. | fixed |
 | [command-reverts-persisted-files](bugs/fixed/command-reverts-persisted-files.md) | B | A command during a deploy put the old release's files back. | fixed |
 | [comments-decide-detection](bugs/fixed/comments-decide-detection.md) | B | A comment made a Next.js server a static site, and kept Django from migrating. | fixed |
-| [cpu-clocks-run-back](bugs/fixed/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | closed |
+| [cron-command-needs-server](bugs/fixed/cron-command-needs-server.md) | B | A cron line's command did not run, and nothing said so, while the app's server could not boot. | fixed |
+| [cron-comment-makes-command](bugs/fixed/cron-comment-makes-command.md) | B | A comment after a scheduled path made the line a command, which failed at each due time. | fixed |
 | [csv-omits-sleeping-month](bugs/fixed/csv-omits-sleeping-month.md) | B | The CSV of a month in which an app only slept left out its disk. | fixed |
 | [cut-archive-restores](bugs/fixed/cut-archive-restores.md) | B | A `data.tar` that was cut after a file of zeros was "Restored", without its later files | fixed |
 | [damaged-image-file](bugs/fixed/damaged-image-file.md) | B | A `docker save` file with a changed byte was deployed and served. | fixed |
 | [damaged-release-boots](bugs/fixed/damaged-release-boots.md) | B | An app booted on damaged files if the damage did not stop it. | fixed |
-| [damaged-release-is-served](bugs/fixed/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | closed |
-| [database-runs-against-frozen-app](bugs/fixed/database-runs-against-frozen-app.md) | B | A database that lets nobody in runs for 0.6 s against a frozen app, which can cost a sleep a session or its image. | closed |
+| [database-runs-against-frozen-app](bugs/fixed/database-runs-against-frozen-app.md) | B | A database that lets nobody in runs for 0.6 s against a frozen app, which can cost a sleep a session or its image. | fixed |
 | [dead-release-goes-live](bugs/fixed/dead-release-goes-live.md) | B | A release that only listened, or whose broken health path was behind a redirect, replaced a working one. | fixed |
 | [demoted-home-loses-cache](bugs/fixed/demoted-home-loses-cache.md) | B | A sleeping app whose images only its home could run was booted with an empty cache, with no visitor, once that node had lost its votes. | fixed |
+| [deploy-turns-reference-to-text](bugs/fixed/deploy-turns-reference-to-text.md) | B | A deploy turned a reference into plain text. | fixed |
 | [destroyed-copy-revives-origin](bugs/fixed/destroyed-copy-revives-origin.md) | B | A destroyed app came back with its oldest data, if the note of its origin had been lost. | fixed |
 | [destroyed-site-answers](bugs/fixed/destroyed-site-answers.md) | B | A site went on answering after its destruction was recorded. | fixed |
 | [discarded-replica-loses-release](bugs/fixed/discarded-replica-loses-release.md) | B | A removed node that came back could delete the release that its fork was going to need. | fixed |
@@ -556,21 +598,26 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dotenv-overrules-mode-files](bugs/fixed/dotenv-overrules-mode-files.md) | B | A value of `.env` still overruled the files that a build prefers. | fixed |
 | [dotenv-overrules-production](bugs/fixed/dotenv-overrules-production.md) | B | A developer's `.env` overruled `.env.production` in a build. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
+| [draft-uses-up-grace](bugs/fixed/draft-uses-up-grace.md) | B | A draft, or its copy, used up the time of an orderly stop that would have fitted without it. | fixed |
 | [drain-lacks-account](bugs/fixed/drain-lacks-account.md) | B | The log drain gave two accounts' lines under one name. | fixed |
+| [drain-loses-cron-command](bugs/fixed/drain-loses-cron-command.md) | B | A cron line's command that fell due in a drain was claimed, and never ran. | fixed |
+| [drain-of-demoted-node-succeeds](bugs/fixed/drain-of-demoted-node-succeeds.md) | B | `drain` of a demoted node succeeds with nothing replaced. | fixed |
 | [durable-switch-empties-cache](bugs/fixed/durable-switch-empties-cache.md) | B | A deploy that makes a cache durable empties it, and succeeds, if the disk is short or the installed Redis is an earlier one. | fixed |
 | [earlier-home-restores-with-old-cache](bugs/fixed/earlier-home-restores-with-old-cache.md) | B | In a half-finished upgrade, `restore` kept the old cache. | fixed |
 | [earlier-node-removes-domain](bugs/fixed/earlier-node-removes-domain.md) | B | A node of an earlier release that got back into an upgraded cluster could remove a domain that its app went on serving | fixed |
 | [early-answer-breaks-next](bugs/fixed/early-answer-breaks-next.md) | B | The request after an upload that was answered early got no answer | fixed |
+| [empty-variable-is-ignored](bugs/fixed/empty-variable-is-ignored.md) | B | An empty `NODE_OPTIONS` did not clear the image's. | fixed |
 | [env-list-reads-back](bugs/fixed/env-list-reads-back.md) | B | What `env list` printed did not always read back as the same variables. | fixed |
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
 | [failed-deploy-replaces-files](bugs/fixed/failed-deploy-replaces-files.md) | B | A failed deploy left its files in a persisted folder. | fixed |
 | [failed-hand-over-boots](bugs/fixed/failed-hand-over-boots.md) | B | A drain beside the restart of the new replica cost an app its memory and its volatile cache. | fixed |
+| [failed-restart-looks-healthy](bugs/fixed/failed-restart-looks-healthy.md) | B | An app that could not start was shown as well, once a restart of it had failed too. | fixed |
 | [failed-rewind-keeps-cache](bugs/fixed/failed-rewind-keeps-cache.md) | B | A rewind to the point that a failed rewind had left brought old jobs back, unannounced. | fixed |
-| [file-numbers-change](bugs/fixed/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | closed |
+| [fast-clock-repeats-schedule](bugs/fixed/fast-clock-repeats-schedule.md) | B | One fast clock had schedules called twice. | fixed |
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [fork-of-suspended-app](bugs/fixed/fork-of-suspended-app.md) | B | The operator's fork of a suspended app gave the customer a running copy, or was refused. | fixed |
-| [freeze-leaves-traces](bugs/fixed/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | closed |
+| [fork-repeats-boss-jobs](bugs/fixed/fork-repeats-boss-jobs.md) | B | A fork ran its parent's pg-boss jobs again, if the server took them itself. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
 | [go-namesakes](bugs/fixed/go-namesakes.md) | B | With no `Procfile`, the alphabet chooses between two Go programs of one name and depth, and a test's `server` goes before the app's `api`. | fixed |
 | [goodbye-is-cut](bugs/fixed/goodbye-is-cut.md) | B | What an app sent on an upgraded connection as it was stopped was cut by a reset | fixed |
@@ -583,13 +630,17 @@ A closed one needed no fix, or has none and is a stated limit.
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [hidden-kernel-state](bugs/fixed/hidden-kernel-state.md) | B | A wake changed four kinds of descriptor state that Linux does not show or cannot set. | fixed |
 | [hint-reaches-old-app](bugs/fixed/hint-reaches-old-app.md) | B | A moved domain reached its old app, if that app had not been told of the move | fixed |
+| [idle-period-has-no-disk](bugs/fixed/idle-period-has-no-disk.md) | B | A bill left out the disk of a period in which an app slept. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [ignored-packages-skip-build](bugs/fixed/ignored-packages-skip-build.md) | B | A folder whose packages were left out of the upload was not built. | fixed |
 | [image-files-hidden](bugs/fixed/image-files-hidden.md) | B | An image's files in `/tmp` were hidden from its app, as were those in `/data` if the app existed already, and `deploy` only said so. | fixed |
+| [image-in-data-keeps-old-code](bugs/fixed/image-in-data-keeps-old-code.md) | B | An image with its code in `/data` went on running its first version, though each deploy succeeded. | fixed |
 | [jvm-counts-an-hour](bugs/fixed/jvm-counts-an-hour.md) | B | In an app with a JVM, a two-hour token on `nanoTime` was still good after a day asleep. | fixed |
 | [large-workers-answer-stale](bugs/fixed/large-workers-answer-stale.md) | B | After a wake, a large forked worker could answer before its due timers had run. | fixed |
+| [late-change-undoes-later-one](bugs/fixed/late-change-undoes-later-one.md) | B | A rollback that was held up undid a later deploy, and the last deploy was refused. | fixed |
 | [lfs-pointer-served](bugs/fixed/lfs-pointer-served.md) | B | Pointers of Git LFS were deployed as the files. | fixed |
 | [link-in-opt-stays](bugs/fixed/link-in-opt-stays.md) | B | When a link such as `/opt/node` is pointed at a new version, apps run the old one until the node restarts, and none once it is removed. | fixed |
+| [load-shedder-refuses-after-wake](bugs/fixed/load-shedder-refuses-after-wake.md) | B | An app that sheds load answered 503 after every wake. | fixed |
 | [loader-has-old-numbers](bugs/fixed/loader-has-old-numbers.md) | B | After a move, `dlopen` loaded a second copy of a library, or could take another file for one that was loaded. | fixed |
 | [local-install-ends-builds](bugs/fixed/local-install-ends-builds.md) | B | After a local `npm install`, an app with a `Procfile` is no longer built, and serves what was last built locally. | fixed |
 | [lone-dump-guesses-operator](bugs/fixed/lone-dump-guesses-operator.md) | B | A dump that is restored without `search-paths.json` gave a definition the `=` on the app's search path, though it was made without that. | fixed |
@@ -609,6 +660,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [old-shard-undoes-destroy-in-archive](bugs/fixed/old-shard-undoes-destroy-in-archive.md) | B | After a shard was recovered from an old copy, the archive undid a `destroy`. | fixed |
 | [output-lost-silently](bugs/fixed/output-lost-silently.md) | B | `env list`, `logs` and `tokens create` succeeded though their output could not be written. | fixed |
+| [overdue-job-hides-others](bugs/fixed/overdue-job-hides-others.md) | B | One dead letter kept a pg-boss app awake, or with `--sleep-anyway` hid its delayed jobs. | fixed |
 | [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
 | [parked-database-looks-idle](bugs/fixed/parked-database-looks-idle.md) | B | On a busy node, the first request could overtake a due timer's first query. | fixed |
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
@@ -625,6 +677,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [psql-goes-elsewhere](bugs/fixed/psql-goes-elsewhere.md) | B | With `PGHOSTADDR` set, `tidewell psql` went to that server. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [rails-keeps-old-assets](bugs/fixed/rails-keeps-old-assets.md) | B | A Rails redeploy served assets with the old variables and texts. | fixed |
+| [reboot-empties-suspended-cache](bugs/fixed/reboot-empties-suspended-cache.md) | B | `prepare-reboot` passed over a suspended app, so a change of kernel emptied its cache. | fixed |
 | [recover-revives-destroyed-app](bugs/fixed/recover-revives-destroyed-app.md) | B | `recover` brought back a destroyed app. | fixed |
 | [redeploy-keeps-old-packages](bugs/fixed/redeploy-keeps-old-packages.md) | B | A redeploy ran old packages, or published an uploaded folder. | fixed |
 | [redirected-call-counts](bugs/fixed/redirected-call-counts.md) | B | A scheduled call that was sent away to a page that is no login counted as done. | fixed |
@@ -638,9 +691,15 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restarted-wait-ends-early](bugs/fixed/restarted-wait-ends-early.md) | B | `sleep`, `poll` or a timed futex wait can end early with `EINTR`, if a freeze meets it just as a second signal without a handler has woken it. | fixed |
 | [restore-leaves-durable-cache](bugs/fixed/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still had values from the replaced database. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
+| [restored-cluster-has-no-bills](bugs/fixed/restored-cluster-has-no-bills.md) | B | A restored cluster had no bills from before. | fixed |
+| [resume-calls-skipped-schedule](bugs/fixed/resume-calls-skipped-schedule.md) | B | A due time within a suspension was called if the resume came within 3 s of it. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
+| [roll-misses-failing-apps](bugs/fixed/roll-misses-failing-apps.md) | B | `roll` spreads a change that breaks apps to every node, and says that all is well. | fixed |
 | [rollback-persists-damaged-file](bugs/fixed/rollback-persists-damaged-file.md) | B | A rollback copied a damaged file into a persisted folder, where it stayed. | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
+| [run-cuts-slow-reader](bugs/fixed/run-cuts-slow-reader.md) | B | `run` and `backup` were cut off for a reader that never paused, but took under about 50 kB/s. | fixed |
+| [run-strands-job](bugs/fixed/run-strands-job.md) | B | A job that a command queued waited for a visitor, if the app had slept by a clean stop. | fixed |
+| [same-pid-doubles-jobs](bugs/fixed/same-pid-doubles-jobs.md) | B | A new version's worker ran the job that the old one was still finishing, since both had one host name and one pid. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [scripts-differ-from-a-clone](bugs/fixed/scripts-differ-from-a-clone.md) | B | A Node app's scripts lacked npm's variables, and the tools of a nested project. | fixed |
 | [seventeenth-volume-is-dropped](bugs/fixed/seventeenth-volume-is-dropped.md) | B | An image's 17th `VOLUME` was dropped with no word. | fixed |
@@ -651,32 +710,43 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-build-lacks-env-production](bugs/fixed/site-build-lacks-env-production.md) | B | A site's build did not get `.env.production`. | fixed |
 | [site-drops-pages-named-env](bugs/fixed/site-drops-pages-named-env.md) | B | A site silently lost every file and folder whose name ends in `.env`. | fixed |
 | [site-in-folder-not-built](bugs/fixed/site-in-folder-not-built.md) | B | A site in `public` was published without running its build script. | fixed |
+| [site-is-woken](bugs/fixed/site-is-woken.md) | B | A static site was woken as an app after a short loss of its quorum, and was then `failing` and billed. | fixed |
 | [site-loses-linked-files](bugs/fixed/site-loses-linked-files.md) | B | A site lost the files that it linked to from beside its folder. | fixed |
 | [site-overrules-charset](bugs/fixed/site-overrules-charset.md) | B | A site sent a page as UTF-8 though it named another encoding. | fixed |
 | [site-restore-fails](bugs/fixed/site-restore-fails.md) | B | `restore` of a site's backup reported a failure. | fixed |
 | [site-serves-damaged-file](bugs/fixed/site-serves-damaged-file.md) | B | A site's replica served damaged files with 200, and lost ones as 404. | fixed |
+| [site-usage-dropped-in-orderly-steps](bugs/fixed/site-usage-dropped-in-orderly-steps.md) | B | A restart, a drain or a stop of all nodes dropped a site's requests from its bill. | fixed |
 | [sleep-acts-as-sigstop](bugs/fixed/sleep-acts-as-sigstop.md) | B | A loop makes up its ticks, a timeout overtakes its answer, and a copy between files comes back short. | closed |
 | [small-state-dropped](bugs/fixed/small-state-dropped.md) | B | A sleep silently dropped empty packets, a UDP error, multicast groups, socket filters and a folder's attributes. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
+| [starved-storm-boots-sleepers](bugs/fixed/starved-storm-boots-sleepers.md) | B | When all replicas were starved, a sleeping app booted on the one without its images. | fixed |
 | [static-page-drops-folders](bugs/fixed/static-page-drops-folders.md) | B | After a static maintenance page, an app's next deploy had lost its `--persist`. | fixed |
+| [stop-loses-device](bugs/fixed/stop-loses-device.md) | B | Where nodes share a machine, a stop booted a large app that had a file open in `/data`. | fixed |
 | [stricter-detection-misjudges](bugs/fixed/stricter-detection-misjudges.md) | B | Stricter detection served a mock in place of a Flask factory, started FastAPI as WSGI, and refused a site with PDF.js. | fixed |
 | [tenants-spend-certificate-orders](bugs/fixed/tenants-spend-certificate-orders.md) | B | Five or six apps with failing domains could spend all of the cluster's orders at the certificate issuer. | fixed |
-| [timers-are-waited-for-briefly](bugs/fixed/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | closed |
+| [terminal-keeps-half-a-letter](bugs/fixed/terminal-keeps-half-a-letter.md) | B | Erasing an `é` in the terminal of `run` left its first byte in the line. | fixed |
 | [tmp-library-swapped](bugs/fixed/tmp-library-swapped.md) | B | After a wake, `dlopen` of a library in `/tmp` could return another one. | fixed |
+| [tokens-pass-their-limit](bugs/fixed/tokens-pass-their-limit.md) | B | Tokens that were made at the same time passed an account's limit of 100. | fixed |
+| [tracked-files-left-out](bugs/fixed/tracked-files-left-out.md) | B | A build dropped an app's own files in any folder named `node_modules`. | fixed |
 | [tunnel-drops-unread-input](bugs/fixed/tunnel-drops-unread-input.md) | B | A client that writes much into a tunnel and closes without reading loses a part of its input, as it does with no tunnel. | closed |
 | [tunnel-open-to-all](bugs/fixed/tunnel-open-to-all.md) | B | Every user of the client's machine could use an open `tunnel`. | fixed |
 | [twice-restored-app-returns](bugs/fixed/twice-restored-app-returns.md) | B | An app that was lost and restored twice came back after its `destroy`, with its oldest data. | fixed |
 | [twice-restored-forgets-first](bugs/fixed/twice-restored-forgets-first.md) | B | An app that was restored twice can lose a token or regain a removed domain, if its first cluster's archive is restored again. | fixed |
+| [two-rq-schedulers](bugs/fixed/two-rq-schedulers.md) | B | After a sleep, a release ran two of RQ's schedulers, and delayed jobs ran twice. | fixed |
 | [undecided-trial-keeps-files](bugs/fixed/undecided-trial-keeps-files.md) | B | The old code served a failed release's persisted files for good. | fixed |
 | [undo-takes-cache-back](bugs/fixed/undo-takes-cache-back.md) | B | After an undone rewind, a durable cache served older values than clients had seen. | fixed |
 | [unpublished-addresses-are-open](bugs/fixed/unpublished-addresses-are-open.md) | B | Apps can reach a node's API and peer ports at an address that a NAT maps to it, or that it gained in the last 15 s. | fixed |
 | [updates-beside-awake-stacks](bugs/fixed/updates-beside-awake-stacks.md) | B | After a file that an awake stack held was updated, its new commands missed its locks on read-only files. With under 140 MiB free, PostgreSQL could load modules of another build. | fixed |
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
+| [upgrade-repeats-transaction-numbers](bugs/fixed/upgrade-repeats-transaction-numbers.md) | B | `db upgrade` began transaction numbers anew, so an outbox's reader could take new rows for old ones. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
+| [wake-resets-scratch-folder](bugs/fixed/wake-resets-scratch-folder.md) | B | A scratch folder lost its own mode and time at each wake. | fixed |
 | [wrapper-hides-mode](bugs/fixed/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | fixed |
+| [writers-exhaust-node](bugs/fixed/writers-exhaust-node.md) | B | Apps that wrote at once exhausted their home's memory, and it hung. | fixed |
 | [yarn-keeps-old-archive](bugs/fixed/yarn-keeps-old-archive.md) | B | With Yarn 1, a redeploy ran the old code of a local archive that had changed. | fixed |
+| [zero-taken-for-no-sample](bugs/fixed/zero-taken-for-no-sample.md) | B | A crashed app was billed as if it ran, and a wake without descriptors was billed no CPU. | fixed |
 | [drained-node-not-retired](bugs/fixed/drained-node-not-retired.md) | C1 | Drained nodes that are stopped at once stay listed as down, and after a large shrink no remaining node can restart. | fixed |
 | [moved-nodes-wait](bugs/fixed/moved-nodes-wait.md) | C1 | Two nodes that moved to new machines together waited for each other for ever | fixed |
 | [recover-refuses-damage](bugs/fixed/recover-refuses-damage.md) | C1 | `recover` refused a stack with two damaged replicas and a whole one | fixed |
@@ -771,6 +841,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [wake-not-taken-back](bugs/fixed/wake-not-taken-back.md) | C11 | An app that removes its `wake-at` can be woken all the same. | fixed |
 | [absent-founders-await-each-other](bugs/fixed/absent-founders-await-each-other.md) | C | Two voters without a log waited for each other. | fixed |
 | [absent-token-revoked-for-good](bugs/fixed/absent-token-revoked-for-good.md) | C | Revoking a token that did not exist kept every later token of that name out of restores. | fixed |
+| [all-small-stacks-leave-at-once](bugs/fixed/all-small-stacks-leave-at-once.md) | C | An orderly stop shut the doors of all small stacks at once, so each waited for all the others. | fixed |
+| [app-placed-without-its-postgres](bugs/fixed/app-placed-without-its-postgres.md) | C | A new database takes a version that only its home has, and a drain puts an app on a node without its version. | fixed |
 | [app-with-no-copy-is-not-restored](bugs/fixed/app-with-no-copy-is-not-restored.md) | C | `restore-cluster` failed for an app whose nodes had all been removed. | fixed |
 | [archive-misreads-stores](bugs/fixed/archive-misreads-stores.md) | C | The archive fell behind for an object in cold storage, a slow completion, or parts of unequal size. | fixed |
 | [aside-files-fill-data](bugs/fixed/aside-files-fill-data.md) | C | A deploy that had no room to put its files aside left `/data` full. | fixed |
@@ -778,13 +850,18 @@ A closed one needed no fix, or has none and is a stated limit.
 | [backup-needs-free-connection](bugs/fixed/backup-needs-free-connection.md) | C | An app that held every connection to its database could be neither backed up nor restored | fixed |
 | [bad-port-is-ignored](bugs/fixed/bad-port-is-ignored.md) | C | `PORT=70000` or `PORT=abc` was accepted and ignored. | fixed |
 | [blocked-job-frozen](bugs/fixed/blocked-job-frozen.md) | C | A BullMQ job that blocked its worker for over two minutes was frozen, with no wake. | fixed |
+| [boot-ahead-waits-for-renewals](bugs/fixed/boot-ahead-waits-for-renewals.md) | C | After a crash, boots ahead of visitors wait until the node's renewals have ended. | fixed |
 | [broken-off-handshakes](bugs/fixed/broken-off-handshakes.md) | C | Quick refusals could each cost a handshake that was broken off. | fixed |
+| [build-hides-bytes](bugs/fixed/build-hides-bytes.md) | C | A build passed `--disk` with files that it had deleted, or with room reserved past their ends. | fixed |
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
 | [cache-bars-second-rewind](bugs/fixed/cache-bars-second-rewind.md) | C | A second rewind was refused for the size of Redis. | fixed |
+| [calls-take-no-detour](bugs/fixed/calls-take-no-detour.md) | C | `domains remove` failed beside a cut link, since only streams went around one. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
 | [common-apps-fail-at-first](bugs/fixed/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | fixed |
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
+| [crash-delays-celery-tasks](bugs/fixed/crash-delays-celery-tasks.md) | C | After a crash, the tasks that Celery's workers held came back an hour later. | fixed |
+| [crash-delays-rq-jobs](bugs/fixed/crash-delays-rq-jobs.md) | C | After a crash, the jobs of an app with RQ's scheduler waited for up to a minute. | fixed |
 | [crashes-pile-up-workers](bugs/fixed/crashes-pile-up-workers.md) | C | Each crash of a server left another set of workers running. | fixed |
 | [crawl-kills-node](bugs/fixed/crawl-kills-node.md) | C | A burst of wakes gets the node killed for memory | fixed |
 | [cron-days-read-otherwise](bugs/fixed/cron-days-read-otherwise.md) | C | A cron line such as `0 3 1-7 * */7` was called on more days than Debian's cron calls it. | fixed |
@@ -795,12 +872,16 @@ A closed one needed no fix, or has none and is a stated limit.
 | [cut-log-looks-whole](bugs/fixed/cut-log-looks-whole.md) | C | A replica's log whose read failed halfway looked whole, and gained an empty line. | fixed |
 | [cut-move-keeps-four-voters](bugs/fixed/cut-move-keeps-four-voters.md) | C | A move that a restart cut short kept four voters for ten minutes. | fixed |
 | [cut-off-home-unaware](bugs/fixed/cut-off-home-unaware.md) | C | A home that was cut off held its open requests, and ran on, for as long as they were quiet | fixed |
+| [cut-stream-keeps-app-awake](bugs/fixed/cut-stream-keeps-app-awake.md) | C | A WebSocket or upload whose entry was cut off kept its app awake for minutes. | fixed |
 | [cut-undo-keeps-name](bugs/fixed/cut-undo-keeps-name.md) | C | A crash while a failed restore or first deploy was undone kept its name from being used. | fixed |
 | [damage-looks-like-wrong-key](bugs/fixed/damage-looks-like-wrong-key.md) | C | Damage in the first hundred bytes of an archived object was reported as a wrong key. | fixed |
+| [dashboard-misleads](bugs/fixed/dashboard-misleads.md) | C | The dashboard kept old warnings, hid new ones on a phone, and showed one account's app name to the next. | fixed |
 | [dashboard-moves-selection](bugs/fixed/dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | fixed |
+| [dead-node-keeps-vote](bugs/fixed/dead-node-keeps-vote.md) | C | A dead node keeps its vote for good after a drain that failed, or while its successor has no room. | fixed |
 | [default-runtime-lists](bugs/fixed/default-runtime-lists.md) | C | The default list of Python's versions had gone, and only the first page of Ruby's was read. | fixed |
 | [deleted-data-keeps-room](bugs/fixed/deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | fixed |
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
+| [demotion-raises-level](bugs/fixed/demotion-raises-level.md) | C | A write in the middle of a demotion raises the format level past the demoted node. | fixed |
 | [deploy-beside-wake-refuses](bugs/fixed/deploy-beside-wake-refuses.md) | C | A deploy that begins during a wake refuses all requests for as long as the waking request lasts. | fixed |
 | [deploy-meets-undo](bugs/fixed/deploy-meets-undo.md) | C | A first deploy that was repeated at once was told that there is no such app | fixed |
 | [deploy-stalls-rq-scheduler](bugs/fixed/deploy-stalls-rq-scheduler.md) | C | A new release or a crash can hold up RQ's delayed jobs for over ten minutes. | fixed |
@@ -828,8 +909,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
 | [far-release-times-wrap](bugs/fixed/far-release-times-wrap.md) | C | A release's file that was dated after 2262 got a time in the past. | fixed |
 | [files-passed-over-in-silence](bugs/fixed/files-passed-over-in-silence.md) | C | `deploy` passed over `.env.local` and `Procfile.txt` without naming them. | fixed |
+| [filled-volume-in-used-data](bugs/fixed/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
+| [flapping-node-blocks-reboots](bugs/fixed/flapping-node-blocks-reboots.md) | C | A demoted node that returns and dies again makes every later reboot wait for it. | fixed |
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
 | [fork-forgets-demoted-voter](bugs/fixed/fork-forgets-demoted-voter.md) | C | A fork that was made beside a demoted node had no place for it, and so stayed down after `remove` of a second node. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
@@ -844,11 +927,13 @@ A closed one needed no fix, or has none and is a stated limit.
 | [h2-answer-ends-late](bugs/fixed/h2-answer-ends-late.md) | C | A response to an open HTTP/2 request ended 30 s after the app had closed | fixed |
 | [h2-no-content-has-length](bugs/fixed/h2-no-content-has-length.md) | C | Over HTTP/2, a 204 with a `Content-Length` failed at the app's home. | fixed |
 | [h2-tail-is-cut](bugs/fixed/h2-tail-is-cut.md) | C | An HTTP/2 client that needed over two minutes to read what was already in its own socket could fail before the end of a download. | fixed |
+| [half-of-the-processors](bugs/fixed/half-of-the-processors.md) | C | Workers that were to take half of the processors took up to twice all of them. | fixed |
 | [half-there-app-asks-to-retry](bugs/fixed/half-there-app-asks-to-retry.md) | C | A command for a half-made or half-destroyed app said that the node does not hold the stack, and to try again. | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
+| [idle-stack-cpu](bugs/fixed/idle-stack-cpu.md) | C | An awake stack that does nothing takes about 0.6 of the CPU that it did, and the aim is half. | closed |
 | [interrupted-client-blames-node](bugs/fixed/interrupted-client-blames-node.md) | C | A client that was sent a signal said that it had lost the node. | fixed |
 | [issuer-outage-locks-out](bugs/fixed/issuer-outage-locks-out.md) | C | A short outage of the certificate issuer denied apps their certificates for three hours. | fixed |
 | [jobs-without-wake](bugs/fixed/jobs-without-wake.md) | C | Jobs under a namespace, in another database or behind a rate limit slept with no wake. | fixed |
@@ -858,6 +943,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
 | [last-moment-job-waits](bugs/fixed/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waited for the next wake. | fixed |
+| [late-event-stream-is-cut](bugs/fixed/late-event-stream-is-cut.md) | C | A drain or an orderly restart cut every event stream that began after the order, however short. | fixed |
 | [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
 | [locked-bucket-refuses-uploads](bugs/fixed/locked-bucket-refuses-uploads.md) | C | A bucket with Object Lock refused every upload, and no object could exceed 156 GiB. | fixed |
 | [lone-node-ignores-its-copy](bugs/fixed/lone-node-ignores-its-copy.md) | C | Without a quorum, a node failed the handshake though it had a copy of the certificate | fixed |
@@ -875,27 +961,38 @@ A closed one needed no fix, or has none and is a stated limit.
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
 | [named-semaphore-boots](bugs/fixed/named-semaphore-boots.md) | C | Python's `multiprocessing` with `spawn` or `forkserver` booted at every wake. | fixed |
 | [new-volume-in-used-data](bugs/fixed/new-volume-in-used-data.md) | C | An app that had files in `/data` did not get an image's new `VOLUME` there. | fixed |
+| [newer-rq-never-sleeps](bugs/fixed/newer-rq-never-sleeps.md) | C | An app with RQ 2.10 or later and a scheduler never slept. | fixed |
+| [next-owner-gets-no-certificate](bugs/fixed/next-owner-gets-no-certificate.md) | C | An app got no certificate because of the failed orders of its name's last owner. | fixed |
 | [node-command-refuses-database](bugs/fixed/node-command-refuses-database.md) | C | With `sslmode=require`, Node's driver failed in a `release:` line and in `run`. | fixed |
 | [node-pg-sslmode-require](bugs/fixed/node-pg-sslmode-require.md) | C | `sslmode=require` failed with Node's `pg`. | fixed |
 | [odd-folder-name-fails-deploy](bugs/fixed/odd-folder-name-fails-deploy.md) | C | A folder whose name was not UTF-8 failed the deploy with "invalid argument". | fixed |
 | [old-account-entry-is-active](bugs/fixed/old-account-entry-is-active.md) | C | If a loss takes an account back to before its suspension, its tokens work again, though its apps stay suspended. | fixed |
+| [old-node-cannot-parse-shim](bugs/fixed/old-node-cannot-parse-shim.md) | C | An image with Node 12 could not boot. | fixed |
 | [old-releases-uncounted](bugs/fixed/old-releases-uncounted.md) | C | The files of old releases that only points keep counted against no room | fixed |
 | [older-state-stops-app](bugs/fixed/older-state-stops-app.md) | C | An older copy of the home's state file stopped the app for a minute. | fixed |
 | [one-stall-halves-the-hold](bugs/fixed/one-stall-halves-the-hold.md) | C | One stall of a quarter of a second makes a node refuse requests after half of their 4.5 s | fixed |
+| [operator-uses-up-audit](bugs/fixed/operator-uses-up-audit.md) | C | The operator's calls could lock a customer out for the day. | fixed |
+| [orders-change-each-other](bugs/fixed/orders-change-each-other.md) | C | Planned steps that met changed each other's saves. | fixed |
+| [outage-fires-no-alert](bugs/fixed/outage-fires-no-alert.md) | C | No alert fired when every node, the quorum or the metrics token was gone. | fixed |
 | [outgrown-app-has-no-spare](bugs/fixed/outgrown-app-has-no-spare.md) | C | An app that has outgrown one replica's disk is down while another of its nodes restarts. | closed |
+| [output-escapes-cpus](bugs/fixed/output-escapes-cpus.md) | C | Endless output cost the node a core, outside the app's `--cpus`. | fixed |
 | [overload-spreads](bugs/fixed/overload-spreads.md) | C | One app's overload ends its own answers, uses up ports and cuts its neighbours' streams | fixed |
 | [own-past-as-another-history](bugs/fixed/own-past-as-another-history.md) | C | The archive took an app's own past for another history, and kept it for good. | fixed |
 | [own-postgres-folder](bugs/fixed/own-postgres-folder.md) | C | A PostgreSQL of one's own in a folder such as `/opt/postgresql-17` did not boot | fixed |
 | [own-srid-fails-backups](bugs/fixed/own-srid-fails-backups.md) | C | A PostGIS database got no backup if a `geography` or generated column used an SRID of its own. | fixed |
 | [package-json-refused](bugs/fixed/package-json-refused.md) | C | A `package.json` that npm takes was refused with an error about a Go struct. | fixed |
 | [package-lacks-changelog](bugs/fixed/package-lacks-changelog.md) | C | The Debian package lacked the changelog, which its manual says to read before an upgrade. | fixed |
+| [package-upgrade-prompts](bugs/fixed/package-upgrade-prompts.md) | C | An unattended upgrade of the package stopped at dpkg's question about `/etc/default/tidewell`. | fixed |
+| [pair-with-damaged-log](bugs/fixed/pair-with-damaged-log.md) | C | While a node has lost its vote, one damaged log stops a stack until `recover`, even after that node returns. | fixed |
 | [panic-ends-three-nodes](bugs/fixed/panic-ends-three-nodes.md) | C | A panic while applying one stack's record would have ended all three of its nodes, and again at each start. | fixed |
 | [pause-in-save-kills](bugs/fixed/pause-in-save-kills.md) | C | A node that was paused for 20 s in the middle of a sleep killed the part that it was saving. | fixed |
 | [paused-logs-are-cut](bugs/fixed/paused-logs-are-cut.md) | C | A long `logs` ended with an error if its reader, such as `less`, paused. | fixed |
 | [pinned-thread-widened](bugs/fixed/pinned-thread-widened.md) | C | A thread that had pinned itself to one processor just before a sleep could wake with all of them. | fixed |
 | [point-before-verb-fails-silently](bugs/fixed/point-before-verb-fails-silently.md) | C | A restore or a deploy went on in silence when the point before it failed. | fixed |
 | [pointless-app-shows-no-lag](bugs/fixed/pointless-app-shows-no-lag.md) | C | On a full disk `status` showed no lag for an app whose writes the archive lacked. | fixed |
+| [pooled-damage-waits-for-sweep](bugs/fixed/pooled-damage-waits-for-sweep.md) | C | Other apps read a damaged package file for up to ten minutes after one app's copy has been mended. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
+| [prisma-8-has-no-migrate-deploy](bugs/fixed/prisma-8-has-no-migrate-deploy.md) | C | With Prisma 8 a new app got no migration and no notice, or failed at each deploy. | fixed |
 | [read-only-data-refuses-restore](bugs/fixed/read-only-data-refuses-restore.md) | C | A restore failed if `/data` had the mode 555. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
 | [reboot-awaits-wiped-node](bugs/fixed/reboot-awaits-wiped-node.md) | C | A rebooted node waited for one that had come back empty. | closed |
@@ -908,6 +1005,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [ref-breaks-relative-submodule](bugs/fixed/ref-breaks-relative-submodule.md) | C | `deploy FOLDER --ref` failed on a submodule with a relative URL. | fixed |
 | [refused-datagram-spoils-image](bugs/fixed/refused-datagram-spoils-image.md) | C | An IPv6 UDP socket with a pending refusal from an IPv4 address made every wake a boot. | fixed |
 | [regain-test-guesses](bugs/fixed/regain-test-guesses.md) | C | The test of regained device numbers failed beside thousands of other mounts. | fixed |
+| [release-of-404s-goes-live](bugs/fixed/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | fixed |
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [repeats-swamp-slow-cluster](bugs/fixed/repeats-swamp-slow-cluster.md) | C | A slow cluster swamped itself with repeated messages. | fixed |
 | [restart-help-overpromises](bugs/fixed/restart-help-overpromises.md) | C | The help of `restart` said that it drops no requests, which the manual does not promise. | fixed |
@@ -919,6 +1017,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restored-token-loses-apps](bugs/fixed/restored-token-loses-apps.md) | C | A token came out of `restore-cluster` without some of its apps. | fixed |
 | [restores-crowd-each-other](bugs/fixed/restores-crowd-each-other.md) | C | Apps that fitted a disk could not be restored onto one of that size. | fixed |
 | [rewind-counts-no-python-jobs](bugs/fixed/rewind-counts-no-python-jobs.md) | C | Before a rewind, the count of dropped jobs leaves out those of RQ and Celery. | fixed |
+| [roll-acts-on-old-look](bugs/fixed/roll-acts-on-old-look.md) | C | `roll` restarts a node beside one that has died since it last looked, or beside a short disk. | fixed |
+| [roll-check-ignores-placement](bugs/fixed/roll-check-ignores-placement.md) | C | `tidelab chaos` ends a run if `roll` restarts a node while another is away, even if the two share no stack. | fixed |
+| [roll-outruns-reboot](bugs/fixed/roll-outruns-reboot.md) | C | `roll --reboot` takes a package's restart for the reboot, and takes two machines down at once. | fixed |
 | [rolling-reboot-strands-stacks](bugs/fixed/rolling-reboot-strands-stacks.md) | C | Stopping the next node soon after a reboot stranded stacks. | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
 | [same-as-plain-linux](bugs/fixed/same-as-plain-linux.md) | C | Late times of access, locks on shared files and visitors from the proxy's address are as on plain Linux or behind nginx. | closed |
@@ -929,9 +1030,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [shared-disk-looks-empty](bugs/fixed/shared-disk-looks-empty.md) | C | Where several nodes shared a disk that other data had nearly filled, replicas went on moving to it until it was cramped. | fixed |
 | [shared-folder-stays-away](bugs/fixed/shared-folder-stays-away.md) | C | A shared folder or file that was away at a wake stayed empty until the next sleep. | fixed |
 | [shared-link-not-found](bugs/fixed/shared-link-not-found.md) | C | A socket, file or folder that was shared by a path with a link outside `/opt` was not found by that path. | fixed |
+| [shared-link-with-dots](bugs/fixed/shared-link-with-dots.md) | C | A folder that is shared through a link is not found by that name if the link's target goes through `FOLDER/..`. | fixed |
 | [shell-replaces-variables](bugs/fixed/shell-replaces-variables.md) | C | A variable named `PWD`, `IFS` or `PPID` reaches the app with the shell's value. | fixed |
+| [short-cycle-writes-much](bugs/fixed/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | closed |
+| [short-disk-holds-archive-back](bugs/fixed/short-disk-holds-archive-back.md) | C | On a nearly full disk, an app's writes were archived only once it slept. | fixed |
+| [short-disk-stops-sweep](bugs/fixed/short-disk-stops-sweep.md) | C | A short disk stopped the sweep that would have freed it. | fixed |
 | [shortage-kills-resumed-part](bugs/fixed/shortage-kills-resumed-part.md) | C | A node that was short of descriptors could kill a part that it had just woken. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
+| [sidekiq-behind-proxy](bugs/fixed/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy could be frozen with no wake. | fixed |
 | [sidekiq-cron-gets-no-wake](bugs/fixed/sidekiq-cron-gets-no-wake.md) | C | A sleeping app was not woken for a sidekiq-cron rule in English, in Rails' own time zone or in one of the gem's namespaces. | fixed |
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [site-lacks-older-names](bugs/fixed/site-lacks-older-names.md) | C | A site gave 404 for a folder with an `index.htm`, and sent `.svgz` as an archive. | fixed |
@@ -943,11 +1049,15 @@ A closed one needed no fix, or has none and is a stated limit.
 | [special-pages-get-wrong-type](bugs/fixed/special-pages-get-wrong-type.md) | C | A site's `404.html` was always called UTF-8, and `apple-app-site-association` plain text. | fixed |
 | [spent-wishes-hide-a-wake](bugs/fixed/spent-wishes-hide-a-wake.md) | C | A thousand spent files in `/tmp/tidewell` silently hid a wake or a hold. | fixed |
 | [status-hides-destruction](bugs/fixed/status-hides-destruction.md) | C | `status` showed nothing amiss for an app whose destruction was recorded and not finished. | fixed |
+| [stop-cuts-downloads](bugs/fixed/stop-cuts-downloads.md) | C | An orderly stop cut downloads that had only to leave the node's sockets. | fixed |
+| [stop-cuts-https-requests](bugs/fixed/stop-cuts-https-requests.md) | C | One stream on a node's plain port made its orderly stop break off HTTPS requests. | fixed |
 | [stop-cuts-relayed-deploy](bugs/fixed/stop-cuts-relayed-deploy.md) | C | An orderly stop of the node that a deploy was sent to cuts the deploy off, and an app with files then boots its old version again. | fixed |
 | [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
 | [stop-outlasts-grace](bugs/fixed/stop-outlasts-grace.md) | C | A stop that meets a deploy, a stubborn old version and long polls runs out of time, and loses the cache. | fixed |
+| [stop-waits-for-mending](bugs/fixed/stop-waits-for-mending.md) | C | A stop can spend its time for leaving groups on a move that mends a release. | fixed |
 | [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
+| [stopped-roll-ends-renewals](bugs/fixed/stopped-roll-ends-renewals.md) | C | After a roll of reboots has stopped, its node renews nothing until it restarts. | fixed |
 | [stopping-home-drops-request](bugs/fixed/stopping-home-drops-request.md) | C | A request that was sent to a node just as it ended an orderly stop could get a 502. | fixed |
 | [stopping-node-blames-directory](bugs/fixed/stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | fixed |
 | [stopping-node-says-canceled](bugs/fixed/stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | fixed |
@@ -974,6 +1084,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [volume-in-data-missing](bugs/fixed/volume-in-data-missing.md) | C | An image's `VOLUME /data/uploads` was not there. | fixed |
+| [vote-never-returns](bugs/fixed/vote-never-returns.md) | C | A demoted node never gets its vote back on disks that are nine tenths full. | fixed |
+| [websocket-shortens-grace](bugs/fixed/websocket-shortens-grace.md) | C | With one WebSocket open, a deploy that stops the old version first gave open requests 3 s, and not 30. | fixed |
 | [worker-ignores-interrupt](bugs/fixed/worker-ignores-interrupt.md) | C | Workers start with SIGINT and SIGQUIT ignored, so these do nothing to one that sets no handler itself. | fixed |
 | [worker-lacks-its-packages](bugs/fixed/worker-lacks-its-packages.md) | C | A worker in another language than its server got no packages. | fixed |
 | [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |

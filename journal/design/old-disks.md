@@ -45,10 +45,10 @@ So a plain restart needs one other node of three, and a reboot needs both, unles
 - **At the orderly stop of another** of the stack's nodes, if it has been listed so for 12 s, the third is up and no new replica is being copied. The stop tries for up to 20 s.
 - **After `--demote-after` (5 minutes),** wherever it is not replaced, as in a cluster of three or a zone's outage.
 
-It gets its votes back soon after it returns. Until then its stacks need both other nodes. If one of those dies, `remove` it: nothing is lost, and `recover` is needed only if it died during the change of votes, or for [a damaged log](../bugs/open/pair-with-damaged-log.md).
+It gets its votes back soon after it returns. Until then its stacks need both other nodes. If one of those dies, `remove` it: nothing is lost, and `recover` is needed only if it died during the change of votes, or for [a damaged log](../bugs/fixed/pair-with-damaged-log.md).
 
 Otherwise, while one of the two is down, the stack answers 503, and `status` names that node. Start it, or give it up with `tidewell remove`.
 That loses nothing unless a disk really was put back. If the marks prove that, `status` says so, and the stack also needs `recover`. A node that returns empty is waited for too, under its old ID, since its disk may only be unmounted. Reboot with [`roll`](../../docs/operating.md#upgrades-and-restarts), which waits for redundancy.
 
 A node whose machine has stood still for over 30 s, by the times since boot of most peers that can tell, drops its marks and exits, to be started again. While one says so and the others are silent, it forms no quorum with that one.
-**A rollback can still go unseen** if a snapshot brings back the machine's memory, marks and all, and [its clock does not show that](../bugs/fixed/resumed-snapshot-forks.md). Do not resume a node from one: start it empty.
+**A rollback can still go unseen** if a snapshot brings back the machine's memory, marks and all, and [its clock does not show that](../bugs/open/resumed-snapshot-forks.md). Do not resume a node from one: start it empty.

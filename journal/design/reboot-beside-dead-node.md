@@ -87,6 +87,6 @@ Raft could demote in one joint change, which would leave nothing to finish. But 
 
 ## Tests
 
-`TestTheDiskOfAStopProvesNothing`, the case that the deposits failed, and `TestOutliving` passed 300 seeds each. `TestRebootsAndDemotions` lost no write in 300, but [one never healed](../bugs/open/pair-with-damaged-log.md).
+`TestTheDiskOfAStopProvesNothing`, the case that the deposits failed, and `TestOutliving` passed 300 seeds each. `TestRebootsAndDemotions` lost no write in 300, but [one never healed](../bugs/fixed/pair-with-damaged-log.md).
 
 On five real nodes the four apps answered within 1 s of the reboot. The checker's `reboot-beside-dead` now waits until the death is known, and breaks no promise.

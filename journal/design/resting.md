@@ -43,7 +43,7 @@ A stack is idle if it has no workers or timed work, and has had no request, tunn
 | 4, with 3 | 0.50 | | 0.37 | 0.74 | 3.83, 0.94 |
 | 5, beside other tests | 0.59 | 0.45 | 0.39 | 0.66 | 2.72, 0.65 |
 
-So these changes took 22% and 13% off, and [half is not shown](../bugs/open/idle-stack-cpu.md). They were not timed apart. A likely reason for the spread is that a poll costs less on a core that is already awake, which leaves the work that both versions share.
+So these changes took 22% and 13% off, and [half is not shown](../bugs/fixed/idle-stack-cpu.md). They were not timed apart. A likely reason for the spread is that a poll costs less on a core that is already awake, which leaves the work that both versions share.
 
 **Wrong guesses.** The followers' writes looked like the node's chores. They are PostgreSQL's first autovacuum and its caches of the catalog. And a write's point first came on the beat, up to 2 s early, which the simulation caught.
 

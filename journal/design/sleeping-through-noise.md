@@ -53,7 +53,7 @@ The bounds of 3% and 15% hold, and the goals of 1% and 5% do not. The worst app 
 A visitor's wake after the first run's noise had 44 faults on the disk and read 18.4 MB, against 48 and 17.3 before it. It took 71 ms against 48, and in the short runs 394 against 572 and 118 against 184, which says more of the machine's load.
 In a model of a process that gets 1,000 wakes of noise, the visitor's pages all stay. The guards were not measured one by one.
 
-**The cycle is [not cheaper](../bugs/open/short-cycle-writes-much.md) than any other.** It took 0.65 s of CPU on all nodes, in the last run alone. Nearly all of its bytes are the pages that changed and the manifests, on the home and again on the standby.
+**The cycle is [not cheaper](../bugs/fixed/short-cycle-writes-much.md) than any other.** It took 0.65 s of CPU on all nodes, in the last run alone. Nearly all of its bytes are the pages that changed and the manifests, on the home and again on the standby.
 
 | Idea | Why not |
 |---|---|

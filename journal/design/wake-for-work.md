@@ -67,7 +67,7 @@ An RQ worker asks for its scheduler's lock as it starts, and then [not for ten m
 | Option | Outcome |
 |---|---|
 | Start new workers once the old version has gone | Passed over at first, since a long job holds them up for 35 s. Added when [a lock proved nothing after a sleep](../bugs/fixed/two-rq-schedulers.md). That job held up the one worker anyway |
-| Delete the lock at a boot | Passed over at first, since it names only a pid. Added with a proof from Redis's clients: see [the bug](../bugs/open/crash-delays-rq-jobs.md) |
+| Delete the lock at a boot | Passed over at first, since it names only a pid. Added with a proof from Redis's clients: see [the bug](../bugs/fixed/crash-delays-rq-jobs.md) |
 | Start them at once, and again when the lock is free | Not built. It could cut a job off |
 | Read the lock, and start them once it is free | Chosen. With RQ 1.13, a job was 0.4 s late after `env set`, and 41 s after a kill, in one run each. Both took over 10 minutes before |
 

@@ -17,7 +17,7 @@ The nodes shared four cores of a very busy machine.
 | After a head start the request came before an `alarm` that was due | Always, in a test of the engine | Its time left was worked out at the rebuild, and is now at the resume. Other timers have deadlines, and were right |
 
 **Left.** An app's `smaps` counts a pooled file's pages as shared while another app has it mapped: 0 kB became 88. That tells what timing was already known to tell, that someone uses a library, so only the manual changed. Leaving native modules out would hide it, and give up the largest files.
-And [damage waits for the sweep](../bugs/open/pooled-damage-waits-for-sweep.md).
+And [damage waits for the sweep](../bugs/fixed/pooled-damage-waits-for-sweep.md).
 
 ## What held
 

@@ -18,7 +18,7 @@ Four lanes had 8, 4, 4 and 4 cores of a 32-core machine whose mean load was 54, 
 
 The named loads have the flags of `scripts/check-promises`. Writes are rows and synced appends. Wakes are those from images with no fault in force: with the restarts, the upgrade's p99 was 1.6 s. The checker also counts a request that is slow on purpose as an outage.
 
-**The mixed faults did not run unbroken for 30 minutes.** The lab ended them since `roll` named one node while another was paused. A drain had emptied the first, so [the lab's check is probably wrong](../bugs/open/roll-check-ignores-placement.md).
+**The mixed faults did not run unbroken for 30 minutes.** The lab ended them since `roll` named one node while another was paused. A drain had emptied the first, so [the lab's check is probably wrong](../bugs/fixed/roll-check-ignores-placement.md).
 The record up to then was audited and judged. That run was not repeated.
 
 ## The brief's promises

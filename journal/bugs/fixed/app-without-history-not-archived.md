@@ -10,7 +10,7 @@ Status: fixed. Rank A.
 
 **Fix.** On a node with an archive it makes the routine points, and keeps only the newest and those that the archiver builds on. Marks and rewinds are still refused. Keeping the newest alone would have sent the whole app each minute.
 
-**Left.** A disk that is too short for any point still [holds the archive back](../open/short-disk-holds-archive-back.md), since a point's shared blocks would make writes fail sooner. That shows as lag, and as a failure in `status`.
+**Left.** A disk that is too short for any point still [holds the archive back](../fixed/short-disk-holds-archive-back.md), since a point's shared blocks would make writes fail sooner. That shows as lag, and as a failure in `status`.
 
 **Cost.** Rows that it deleted just before a sleep stay on its disks for up to a day.
 

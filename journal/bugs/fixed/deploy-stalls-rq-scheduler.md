@@ -12,4 +12,4 @@ A kill of an awake app's home showed the same, and so did `rewind --load-cache`.
 After a crash the dead worker's lock lasts for up to 61 s.
 RQ asks again only in its maintenance, when its wait for a job ends and 10 minutes have passed. By its code, it would do the same on any machine.
 
-**Fix.** The overlap and the prompt boot are the platform's, so [its workers now wait for the lock](../../design/wake-for-work.md#after-a-release-or-a-crash). A crash [still costs a minute](../open/crash-delays-rq-jobs.md).
+**Fix.** The overlap and the prompt boot are the platform's, so [its workers now wait for the lock](../../design/wake-for-work.md#after-a-release-or-a-crash). A crash [still costs a minute](../fixed/crash-delays-rq-jobs.md).

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank C.
 
-**Found by** the tester of the fixes to membership, a model, at `84117483`, as `paused_process_taken_for_standstill` and `clock_leap_stops_all_peers`. Both came with [the watch for resumed snapshots](../fixed/resumed-snapshot-forks.md), and were never released.
+**Found by** the tester of the fixes to membership, a model, at `84117483`, as `paused_process_taken_for_standstill` and `clock_leap_stops_all_peers`. Both came with [the watch for resumed snapshots](../open/resumed-snapshot-forks.md), and were never released.
 
 **Cause.** A reading that had lain in the socket through a pause was trusted, so the next fresh one seemed to leap. And one peer's word sufficed, though a standstill makes all leads leap.
 

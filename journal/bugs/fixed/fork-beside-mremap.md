@@ -22,7 +22,7 @@ marker whose page is not known, and a save refuses one. That covers a parent tha
 **A wrong guess.** We took one look at the threads for a snapshot. A thread can move after it was asked and before the fork is seen. The check for unknown markers caught that in
 about 1 run of 25. The threads are now asked again once a fork has been seen.
 
-**`madvise`.** Zeros are what a child finds there without a sleep too. One call that spans several mappings [can show in part](../fixed/fork-splits-discard.md), since the kernel drops its lock for each event.
+**`madvise`.** Zeros are what a child finds there without a sleep too. One call that spans several mappings [can show in part](../open/fork-splits-discard.md), since the kernel drops its lock for each event.
 
 **Cost.** One more call for each fork. If its thread has not gone on by then, the pager looks at `/proc` until it has.
 

@@ -8,6 +8,6 @@ Status: fixed. Rank B.
 
 **Fix.** The platform answers only at a path of its own, `/.well-known/tidewell/health`. An app that is awake gets its health path in place of that.
 
-Two cases that were filed with it are no made-up answers: [a release that gives only 404](../open/release-of-404s-goes-live.md), and [a body with no length whose writer crashed](cut-response-looks-whole.md).
+Two cases that were filed with it are no made-up answers: [a release that gives only 404](../fixed/release-of-404s-goes-live.md), and [a body with no length whose writer crashed](cut-response-looks-whole.md).
 
 **Tests.** `TestAScriptThatFetchesTheHealthPathGetsThePage`, and `healthPathWakesNothing` in `test/e2e`.

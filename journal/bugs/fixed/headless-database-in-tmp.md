@@ -9,7 +9,7 @@ Status: fixed. Rank B.
 **Fix.** It also refuses a file of whole pages that is open with `O_NOFOLLOW`, as SQLite opens them, if the process maps code that has SQLite's header text.
 Without that last condition every Python app with an empty temporary file would have stopped sleeping.
 
-**What remains.** SQLite before 3.31 does not set that flag, and code in `/data` is not searched. The cure for all is [a lasting device number](../fixed/file-numbers-change.md).
+**What remains.** SQLite before 3.31 does not set that flag, and code in `/data` is not searched. The cure for all is [a lasting device number](../open/file-numbers-change.md).
 
 **Cost.** A save with such a file reads the process's code once. An app that has both SQLite and an empty temporary file open sleeps by a clean stop.
 

@@ -6,7 +6,7 @@ Listed by a reviewer, a model, from the manual and this journal. The verdicts ar
 
 | Limit | Why it stays |
 |---|---|
-| `recover` loses what the last replica had not received | No disk that is left has it. If a lost one returns, its copy [becomes a fork](../fixed/removed-pair-takes-writes.md) |
+| `recover` loses what the last replica had not received | No disk that is left has it. If a lost one returns, its copy [becomes a fork](../open/removed-pair-takes-writes.md) |
 | `recover` empties a durable cache | Its file may be older than a value that was served, and the cache never goes back. The released manual promises both |
 | A recovered shard loses its last changes, and its tokens | The first as above. The lost changes may have revoked any token |
 | Repair waits a day after a wide outage | Repair at once [made every stack refuse writes](../../design/repair-brake.md). Only the operator knows that nodes are gone, and `drain` or `remove` ends the wait |

@@ -9,7 +9,7 @@ Status: fixed. Rank B.
 **Cause.** The loader notes each library's device and inode numbers, and another machine has others.
 
 **Fix.** A save follows the loader's list for debuggers, and finds in each record the numbers of a mapped file. A wake writes the new ones there, if they differ and the old ones still stand.
-The numbers themselves [cannot be kept](../fixed/file-numbers-change.md). A process whose numbers had changed under an earlier release keeps its old notes until it boots.
+The numbers themselves [cannot be kept](../open/file-numbers-change.md). A process whose numbers had changed under an earlier release keeps its old notes until it boots.
 
 **Cost.** A `stat` for each library at a sleep and a wake. After a move each record's page is written too. Not measured.
 

@@ -7,7 +7,7 @@ Status: fixed. Rank B.
 **Cause.** A thread that waits on a socket counted as caught up, since it may wait for ever.
 
 **Fix.** The node can see the other end. The request now also waits until the app rests at a moment when neither server is at work, runs a statement, or has a caller that it has yet to wake for.
-A server that only waits, as in `BLPOP` or for a lock, holds nothing up. The 2 s for timers [bound this too](../fixed/timers-are-waited-for-briefly.md).
+A server that only waits, as in `BLPOP` or for a lock, holds nothing up. The 2 s for timers [bound this too](../open/timers-are-waited-for-briefly.md).
 
 **Cost.** The time of those queries, and of the database's wake if a timer opens a connection. A database that is busy for another client delays the wake by up to 2 s. Not measured.
 

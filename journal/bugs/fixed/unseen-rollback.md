@@ -24,7 +24,7 @@ after which two of three must resume. No rule on those two disks can serve one c
 **What followed is fixed.** When the node that knew better returned, the two histories passed for one, and more writes were lost. Replicas now [notice, and keep the other copy](../../design/forked-histories.md).
 
 **Fixed for those too,** by taking the first option for each replica, and [only after a reboot](../../design/old-disks.md). That also catches a copy from the last second, a single log that is replaced, and a synced write that a disk dropped.
-A snapshot with the machine's memory [stays open](../fixed/resumed-snapshot-forks.md).
+A snapshot with the machine's memory [stays open](../open/resumed-snapshot-forks.md).
 
 **Cost.** A machine that reboots beside a dead node does not serve the stacks that they share until that node returns or is removed. A folder that is moved by copying needs all its neighbours for its next start. One optional field in the identity file; an earlier release's file has none, and is trusted as before.
 

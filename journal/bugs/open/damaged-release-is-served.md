@@ -19,7 +19,7 @@ Status: open. Rank B.
 | Serve releases through the node, with the sums that sites have | Not built. Apps would no longer share their packages' pages, and images know mapped files by their place on the disk |
 | A compressed image for each release, whose blocks have sums | Not built. It would undo both borrowing and the pool |
 
-Damage to a shared package now [ends for all apps once it is found](../open/pooled-damage-waits-for-sweep.md), also by any deploy that brings the same file.
+Damage to a shared package now [ends for all apps once it is found](../fixed/pooled-damage-waits-for-sweep.md), also by any deploy that brings the same file.
 
 **Plain Linux does the same.** ext4 serves a changed byte too, as it would of `/usr` or of `tidewell` itself. A file system that keeps sums of its data gives an error in its place.
 
