@@ -2,7 +2,7 @@
 
 Status: fixed. Rank B.
 
-**Found by** a model that looked for harm from [CPU clocks that start from zero](cpu-clocks-run-back.md).
+**Found by** a model that looked for harm from [CPU clocks that start from zero](../open/cpu-clocks-run-back.md).
 
 **Cause.** The library adds the difference of two readings of `process.cpuUsage()` to a counter, which throws for a negative one.
 
