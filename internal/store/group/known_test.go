@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/peer"
 	"tidewell/internal/known"
+	"tidewell/internal/peer"
 )
 
 func TestASnapshotWithTheMemoryLosesNoWrite(t *testing.T) {
