@@ -5,12 +5,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // item is a line of inventory.sql. The name of one that has a sum of rows is the sentence that reports a difference.
 type item struct{ Name, Definition, Sum string }
+
+// maybeKeyword is a name that a version quotes only if it reserves the word.
+var maybeKeyword = regexp.MustCompile(`"([a-z_]+)"`)
+
+func (it item) unquoted() item {
+	return item{maybeKeyword.ReplaceAllString(it.Name, "$1"), maybeKeyword.ReplaceAllString(it.Definition, "$1"), it.Sum}
+}
 
 // noteDifferences names what the copy on that port has otherwise than the database had when it was dumped.
 func (k *Keeper) noteDifferences(ctx context.Context, port string, dumped []item, notes io.Writer) error {
@@ -29,9 +37,11 @@ func (k *Keeper) noteDifferences(ctx context.Context, port string, dumped []item
 func differences(dumped, copied []item) (lines []string) {
 	byName := map[string]item{}
 	for _, it := range copied {
+		it = it.unquoted()
 		byName[it.Name] = it
 	}
 	for _, before := range dumped {
+		before = before.unquoted()
 		switch after, isThere := byName[before.Name]; {
 		case after == before:
 		case before.Sum != "":

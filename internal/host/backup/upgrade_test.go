@@ -13,3 +13,11 @@ func TestTransactionNumbersSkipPastTheOldOnes(t *testing.T) {
 		require.Equal(t, option, transactionsAbove(old))
 	}
 }
+
+func TestAWordThatALaterVersionReservesIsNoDifference(t *testing.T) {
+	dumped := []item{{Name: `The columns of public.system_user`, Definition: `json json, "Body" text`}, {Name: `The table public.json would differ.`, Sum: "#1"}}
+	copied := []item{{Name: `The columns of public."system_user"`, Definition: `"json" json, "Body" text`}, {Name: `The table public."json" would differ.`, Sum: "#1"}}
+	require.Empty(t, differences(dumped, copied))
+	copied[0].Definition, copied[1].Sum = `"json" json, body text`, "#2"
+	require.Len(t, differences(dumped, copied), 2)
+}

@@ -39,7 +39,7 @@ SELECT json_build_object('Name', name, 'Definition', definition) FROM items;
 
 -- One sum for each generated column, and one for all the others. The planner parses the functions in a table's indexes, which need the app's schemas.
 WITH columns AS (
-	SELECT c.oid::regclass AS relation, quote_ident(attname) AS name, CASE
+	SELECT c.oid::regclass AS relation, attname, CASE
 		WHEN relkind = 'm' THEN format('The materialized view %s is refreshed, which gives other rows than it has now.', c.oid::regclass)
 		WHEN attgenerated <> '' THEN format('The column %s.%I is computed again, which gives other values than it has now.', c.oid::regclass, attname)
 		ELSE format('The table %s would have other rows than it has now.', c.oid::regclass) END AS change
@@ -49,7 +49,7 @@ WITH columns AS (
 ), sums AS (
 	SELECT relation, format($$pg_catalog.json_build_object('Name', %L, 'Sum',
 			pg_catalog.concat('#', pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.concat(ROW(%s)) COLLATE "C", 0))))$$,
-		change, string_agg(name, ', ' ORDER BY name COLLATE "C")) AS item FROM columns GROUP BY relation, change
+		change, string_agg(quote_ident(attname), ', ' ORDER BY attname)) AS item FROM columns GROUP BY relation, change
 )
 SELECT statement FROM (
 	SELECT 1, 'SET LOCAL search_path = ' || string_agg(oid::regnamespace::text, ', ' ORDER BY nspname <> 'public', nspname) FROM pg_namespace WHERE nspname !~ '^pg_'

@@ -16,6 +16,7 @@ So is a `tsvector` that the app has stored, and a table that the new version can
 The trial counts no WAL, so a copy within about 32 MB of `--disk` can still fail after the stop.
 
 **A wrong first try** summed the rows with an empty search path. The planner parses the functions of a table's indexes even for a plain scan, and failed on the same index.
+A second one refused any database with a name such as `json`, which later versions quote. A tester, a model, found that. Such quotes are now ignored: see `TestAWordThatALaterVersionReservesIsNoDifference`.
 
 **Cost.** With 200 MB of rows, once each, the trial and the stop both went from 7 s to 8 s.
 
