@@ -5,13 +5,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/capture/capturetest"
@@ -240,4 +245,70 @@ func TestADraftCannotRunAndLeavesNothing(t *testing.T) {
 	require.Equal(t, atStandby, filesIn(t, standby))
 	p.Cycle()
 	require.Equal(t, "done", p.Ask("500"))
+}
+
+func TestANewForkIsDraftedLikeItsParent(t *testing.T) {
+	t.Parallel()
+	p := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", `
+import os, signal, sys
+if os.fork(): signal.pause()
+heap = os.urandom(32 << 20)
+for line in sys.stdin:
+    if line == 'fork\n' and not os.fork(): signal.pause()
+    print('done')`)
+	require.Equal(t, "done", p.Ask("wait"))
+	p.Draft = &pager.Draft{}
+	defer p.Draft.Drop()
+	draft(t, p)
+	require.Equal(t, "done", p.Ask("fork"))
+	_, bytes := draft(t, p)
+	require.Less(t, bytes, int64(8<<20))
+}
+
+// sharer maps shared memory, and names its inode.
+const sharer = `
+import ctypes, mmap, os, sys
+table = mmap.mmap(-1, 32 << 20); table.write(os.urandom(32 << 20))
+for line in sys.stdin: print(next(m for m in open('/proc/self/maps') if m.startswith('%x-' % ctypes.addressof(ctypes.c_char.from_buffer(table)))).split()[4])`
+
+// holdsShared reports whether this process keeps that memory alive.
+func holdsShared(inode string) bool {
+	paths, _ := filepath.Glob("/proc/self/fd/*")
+	return slices.ContainsFunc(paths, func(path string) bool {
+		var st unix.Stat_t
+		name, _ := os.Readlink(path)
+		return strings.HasSuffix(name, " (deleted)") && unix.Stat(path, &st) == nil && st.Size == 32<<20 && fmt.Sprint(st.Ino) == inode
+	})
+}
+
+func TestAWakeKeepsNoHoldOnSharedMemoryThatItHasLoaded(t *testing.T) {
+	t.Parallel()
+	p := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", sharer)
+	p.Ask("")
+	for range 2 {
+		p.Sleep()
+		opts := p.RestoreOptions()
+		opts.LoadShared = true
+		p.WakeWith(opts)
+		require.False(t, holdsShared(p.Ask("")))
+	}
+}
+
+func TestADraftKeepsNoHoldOnSharedMemoryWhileItWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
+	p := capturetest.Boot(t, "/", "/usr/bin/python3", "-uc", sharer)
+	inode, scheduler, progress := p.Ask(""), pace.New(pace.Options{}), &image.Progress{}
+	release, err := scheduler.IO(t.Context(), pace.Background, "another", 1<<30)
+	require.NoError(t, err)
+	p.Draft = &pager.Draft{}
+	drafted := make(chan error)
+	go func() {
+		_, _, err := capture.Draft(image.WithProgress(t.Context(), progress), p.Init, p.Pager, capture.SaveOptions{Dir: p.Dir, Draft: p.Draft, Image: image.Options{Pace: scheduler}})
+		drafted <- err
+	}()
+	assert.Eventually(t, func() bool { return progress.Share() < 1 && !holdsShared(inode) }, 20*time.Second, time.Millisecond)
+	release()
+	require.NoError(t, <-drafted)
+	require.Equal(t, 1.0, progress.Share())
+	p.Draft.Drop()
 }

@@ -22,6 +22,26 @@ type pageReader struct {
 	forked bool
 	// running takes what cannot be read for zeros: it may have been unmapped.
 	running bool
+	// A running tree's object has these in place of file. While it is open, its pages count against the limit even if the tree has freed it.
+	path string
+	info os.FileInfo
+}
+
+// open returns nil for an object that has gone. done may be repeated.
+func (r *pageReader) open() (_ *os.File, done func()) {
+	if r.path == "" {
+		return r.file, func() {}
+	}
+	file, err := os.OpenFile(r.path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, func() {}
+	}
+	done = func() { _ = file.Close() }
+	if info, err := file.Stat(); err != nil || !os.SameFile(info, r.info) {
+		done()
+		return nil, done
+	}
+	return file, done
 }
 
 type readBuffer [readBatchPages * pageSize]byte
@@ -72,13 +92,15 @@ func (r *pageReader) read(batch []piece, buffer *readBuffer) error {
 		n, _ := unix.ProcessVMReadv(r.pid, local, remoteIovecs(ranges), 0)
 		done = max(n, 0)
 	}
+	file, closeFile := r.open()
+	defer closeFile()
 	at := 0
 	for _, p := range batch {
 		into := buffer[at:][:p.count()*pageSize]
 		if at += len(into); at <= done {
 			continue
 		}
-		n, err := r.file.ReadAt(into, int64(p.Start*pageSize))
+		n, err := file.ReadAt(into, int64(p.Start*pageSize)) // nil is an error too
 		pastEnd := p.mayBeCut && errors.Is(err, unix.EIO) || r.pid == 0 && errors.Is(err, io.EOF)
 		if err != nil && !pastEnd && !r.running {
 			return fmt.Errorf("read the page at %#x: %w", p.Start*pageSize+uint64(n), err)

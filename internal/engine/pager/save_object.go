@@ -11,7 +11,12 @@ import (
 )
 
 func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m *image.Memory) (sizeBytes int64, err error) {
-	info, err := src.reader.file.Stat()
+	file, done := src.reader.open()
+	if file == nil {
+		return 0, nil
+	}
+	defer done()
+	info, err := file.Stat()
 	if err != nil {
 		return 0, err
 	}
@@ -22,8 +27,8 @@ func (p *Plan) writeObject(ctx context.Context, w *image.Writer, src *source, m 
 		o.mu.Unlock()
 		src.old = old
 	}
-	filled, err := filledPages(src.reader.file)
-	if err != nil {
+	filled, err := filledPages(file)
+	if done(); err != nil {
 		return 0, err
 	}
 	var plan spacePlan
@@ -62,7 +67,7 @@ func (p *Pager) findObject(info os.FileInfo) *object {
 		return nil
 	}
 	for _, o := range p.objects {
-		if own, err := o.file.Stat(); err == nil && os.SameFile(own, info) {
+		if os.SameFile(o.info, info) {
 			return o
 		}
 	}

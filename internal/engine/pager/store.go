@@ -183,7 +183,8 @@ func (s *store) discard(r pageRange) {
 // object is shared anonymous memory, kept in a memfd.
 type object struct {
 	*store
-	file *os.File
+	file *os.File // closed once the tree runs, unless pages are pending
+	info os.FileInfo
 	// mu is read-locked from finding a page pending until it is marked as loaded.
 	mu sync.RWMutex
 
