@@ -15,6 +15,9 @@ import (
 // Below tightBytes, faults could take all that is left in that time.
 const gaugeFresh, gaugeFreshWhenTight, tightBytes = 50 * time.Millisecond, 10 * time.Millisecond, 512 << 20
 
+// mostKeptBytes is what the node's own process takes while it is busy.
+const mostKeptBytes = 512 << 20
+
 // memoryGauge reads how much memory is left to the node: the least of what
 // the machine and each limited cgroup above the node have.
 type memoryGauge struct {
@@ -24,10 +27,25 @@ type memoryGauge struct {
 	mu          sync.Mutex // guards the fields below
 	readAt      time.Time
 	free, total int64
+	tenants     *memoryCgroup // nil until WatchTenants
 }
 
 // memoryCgroup names a cgroup's files, which differ between versions 1 and 2.
 type memoryCgroup struct{ dir, limit, usage, inactiveCache, activeCache string }
+
+var (
+	cgroupV1 = memoryCgroup{"", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file", "total_active_file"}
+	cgroupV2 = memoryCgroup{"", "memory.max", "memory.current", "inactive_file", "active_file"}
+)
+
+// room returns zeros if it has no limit.
+func (c memoryCgroup) room() (free, limit int64) {
+	if limit = number(readFile(c.dir, c.limit)); limit == 0 {
+		return 0, 0
+	}
+	stat := readFile(c.dir, "memory.stat")
+	return limit - number(readFile(c.dir, c.usage)) + field(stat, c.inactiveCache) + field(stat, c.activeCache), limit
+}
 
 func newMemoryGauge(root string) *memoryGauge {
 	return &memoryGauge{root: root, cgroups: sync.OnceValue(func() []memoryCgroup { return limitedCgroups(root) })}
@@ -41,10 +59,9 @@ func limitedCgroups(root string) []memoryCgroup {
 		if len(parts) < 3 {
 			continue
 		}
-		mount, c := "sys/fs/cgroup", memoryCgroup{"", "memory.max", "memory.current", "inactive_file", "active_file"}
+		mount, c := "sys/fs/cgroup", cgroupV2
 		if slices.Contains(strings.Split(parts[1], ","), "memory") {
-			mount = "sys/fs/cgroup/memory"
-			c = memoryCgroup{"", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file", "total_active_file"}
+			mount, c = "sys/fs/cgroup/memory", cgroupV1
 		} else if parts[1] != "" {
 			continue
 		}
@@ -73,10 +90,13 @@ func (g *memoryGauge) read() (free, total int64) {
 		return math.MaxInt64, 0
 	}
 	for _, c := range g.cgroups() {
-		if limit := number(readFile(c.dir, c.limit)); limit > 0 {
-			stat := readFile(c.dir, "memory.stat")
-			used := number(readFile(c.dir, c.usage)) - field(stat, c.inactiveCache) - field(stat, c.activeCache)
-			free, total = min(free, limit-used), min(total, limit)
+		if left, limit := c.room(); limit > 0 {
+			free, total = min(free, left), min(total, limit)
+		}
+	}
+	if g.tenants != nil && free-mostKeptBytes < total/4 { // else their limit is far off too
+		if left, limit := g.tenants.room(); limit > 0 {
+			free = min(free, left)
 		}
 	}
 	g.readAt, g.free, g.total = time.Now(), free, total
@@ -103,4 +123,28 @@ func field(text, name string) int64 {
 		}
 	}
 	return 0
+}
+
+// TenantMemoryBytes returns what all tenants together may have, or 0 if that is not known. The rest is kept for the node's
+// own process and for the files that it works on: without those it would stand still long before the kernel killed anything.
+func (s *Scheduler) TenantMemoryBytes() int64 {
+	if s == nil {
+		return 0
+	}
+	total := s.MemoryBytes()
+	return total - min(total/3, mostKeptBytes)
+}
+
+// WatchTenants names the cgroup that holds them to TenantMemoryBytes. Only what is left of that then counts as free.
+func (s *Scheduler) WatchTenants(dir string, unified bool) {
+	if s == nil || s.gauge == nil {
+		return
+	}
+	c := cgroupV1
+	if unified {
+		c = cgroupV2
+	}
+	s.gauge.mu.Lock()
+	defer s.gauge.mu.Unlock()
+	c.dir, s.gauge.tenants = dir, &c
 }

@@ -30,6 +30,7 @@ type cgroupTree struct {
 	offered []string // the controllers
 	noCPU   bool     // the cpu controller is missing
 	next    atomic.Int64
+	whole   cgroup
 
 	removing sync.Mutex // each removal takes the kernel's one lock of all cgroups, which new boxes need too
 	removals sync.WaitGroup
@@ -77,6 +78,14 @@ func (t *cgroupTree) makeParent(name string) (*cgroup, error) {
 	}
 	g.pools = map[string]*cgroup{}
 	return g, nil
+}
+
+// limitMemory bounds all boxes together. Calls must not overlap.
+func (t *cgroupTree) limitMemory(bytes int64) error {
+	if t == nil {
+		return nil
+	}
+	return t.whole.limit(Limits{MemoryBytes: bytes})
 }
 
 func (t *cgroupTree) close() error {

@@ -115,7 +115,9 @@ func (l cgroupLayout) newTree() (*cgroupTree, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.remove(name))
 	}
-	return &cgroupTree{layout: l, name: name, offered: offered, noCPU: !slices.Contains(offered, "cpu")}, nil
+	t := &cgroupTree{layout: l, name: name, offered: offered, noCPU: !slices.Contains(offered, "cpu")}
+	t.whole = cgroup{tree: t, name: name}
+	return t, nil
 }
 
 // offered returns the controllers that the node may use. It can do without cpu, which

@@ -1,12 +1,15 @@
 package sandbox
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/pace"
 )
 
 // A cgroup keeps its peak, its CPU time and the charges for all that it has cached, and an app can read them.
@@ -34,4 +37,19 @@ func TestNoCgroupServesASecondTenant(t *testing.T) {
 	for _, dir := range dirs {
 		require.Eventually(t, func() bool { _, err := os.Stat(dir); return os.IsNotExist(err) }, time.Minute, time.Millisecond, dir)
 	}
+}
+
+func TestAllTenantsTogetherLeaveMemoryToTheNode(t *testing.T) {
+	f, err := New(Options{Logger: slog.Default(), Pace: pace.New(pace.Options{FreeMemory: func() (int64, int64) { return 4 << 30, 4 << 30 }})})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, f.Close()) }()
+	f.Fill()
+	file := "memory.limit_in_bytes"
+	if f.cgroups.layout.unified {
+		file = "memory.max"
+	}
+	require.Eventually(t, func() bool {
+		limit, _ := os.ReadFile(f.cgroups.whole.path("memory", file))
+		return string(limit) == fmt.Sprintln(4<<30-512<<20)
+	}, time.Minute, time.Millisecond)
 }

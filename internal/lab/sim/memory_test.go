@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,24 @@ func TestAStackThatCannotBeSavedDoesNotBlockTheReliefOfMemory(t *testing.T) {
 			}
 			if l.Sleep(3 * time.Minute); home.Active(idlest) {
 				l.Failf("the idlest stack was not tried again")
+			}
+		})
+	}
+}
+
+func TestALargeStackThatIsNeverIdleMakesRoomForThoseWhoWait(t *testing.T) {
+	for _, crowded := range []bool{true, false} {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			p := l.Node(1).Process()
+			l.wake(1, 1, "image")
+			if crowded {
+				l.short[1].Store(true)
+				for _, other := range []string{"x", "y"} {
+					go func() { _ = managerOf(p).Pace.AwaitMemory(p.Ctx, other, 100<<20) }()
+				}
+			}
+			if _, origins := l.keepAsking(2 * time.Second); strings.Contains(origins, "image") != crowded || strings.Contains(origins, "cold") {
+				l.Failf("crowded: %v, and the wakes were %q", crowded, origins)
 			}
 		})
 	}

@@ -13,8 +13,8 @@ Once all logs together hold 96 MiB, each checkpoints after a quarter as much, an
 
 A memory limit for the collector was rejected: a node with very many replicas would sit above any fixed one, and collect without end.
 
-**Result.** The same load failed nothing in two runs, and took 747 and 780 MB on the home and about 350 on each follower. Of the home's, 290 MB were live.
+**Result.** The same load failed nothing in five runs, and took 710 to 1,094 MB on the home.
 
-**Cost.** Beside many writers there are four times as many checkpoints, and a slow follower needs a diff sooner. The sum is no hard bound: each further writer still adds about 10 MB.
+**Cost.** Beside many writers there are four times as many checkpoints, and a slow follower needs a diff sooner. The sum is [no hard bound](../open/writers-have-no-hard-bound.md).
 
 **Tests.** `TestAllMountsShareOneBoundOnTheirOverlays` and `TestManyBusyLogsShareTheNodesMemory`.

@@ -1,0 +1,27 @@
+package pace
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
+	root := t.TempDir()
+	for name, text := range map[string]string{
+		"proc/meminfo":        "MemTotal: 1572864 kB\nMemAvailable: 524288 kB\n",
+		"tree/memory.max":     "1073741824\n",
+		"tree/memory.current": "1073741000\n",
+	} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(text), 0o600))
+	}
+	s := New(Options{})
+	s.gauge = newMemoryGauge(root)
+	s.freeMemory = s.gauge.read
+	s.WatchTenants(filepath.Join(root, "tree"), true)
+	require.EqualValues(t, 1<<30, s.TenantMemoryBytes())
+	require.EqualValues(t, 824, s.FreeMemoryBytes())
+}

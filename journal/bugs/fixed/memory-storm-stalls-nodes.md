@@ -1,0 +1,26 @@
+# A storm that needed more memory than there was stalled whole nodes.
+
+Status: fixed. Rank B.
+
+**Found by** a tester, a model. Sixteen sleepers of 200 MB got steady visitors on three nodes of 1 GB, beside one small app on each.
+
+**How it showed.** Nodes stood still for tens of seconds. The small apps got 502, 504 or no answer, and lost their memory.
+
+**Cause.** Tenants could take all of a node's memory, and the kernel evicted the node's own files long before it killed anything. And no stack was ever idle for the 200 ms that would have let it be put to sleep.
+
+**Fix.** The tenants' cgroup has a limit that leaves the node a third of its memory, up to 512 MiB, and admission counts only what is left of that.
+When others wait for memory and no stack is idle, the largest one over 128 MiB that is between two requests is put to sleep. Its next requests are held, and it wakes with only the pages that it needs.
+
+Each row is one run on a busy machine.
+
+| Change | Small apps: failed; p99 | Large apps that booted, of 16 | Their 502s |
+|---|---|---|---|
+| The limit alone, keeping 3/8 | 0; 3.8 s | 16 | 724 |
+| With admission and the sleep, keeping 3/8 | 0; 0.06 s | 1 | 13 |
+| The same, keeping 1/4 | 5 refused; 2.2 s | 3 | 6 |
+
+Admitting a wake by the stack's whole size was rejected: the same apps, asked seldom, all fit since they wake in a fraction of it.
+
+**Cost.** One app on a small node can have less: 683 MiB of 1 GiB, and 1.5 of 2. A large app can still be killed in such a storm, as the manual says.
+
+**Tests.** `TestAllTenantsTogetherLeaveMemoryToTheNode`, `TestWhatIsKeptForTheNodeIsNotFreeForWakes` and `TestALargeStackThatIsNeverIdleMakesRoomForThoseWhoWait`.
