@@ -1,7 +1,6 @@
 package host
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 
@@ -107,22 +106,40 @@ func TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo(t *testing.T) {
 	}
 }
 
-func TestAnAppThatIsKnownToLackAFrontPageBootsOnce(t *testing.T) {
+func TestTheCurrentReleaseIsNotBootedForA404OrAfterAMigration(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	api := s.nextRelease("red")
-	api.Bundle, api.Web = "old", []string{"node", "-e", "http.createServer((q, r) => r.writeHead(404).end()).listen(process.env.PORT)"}
-	for _, isKnown := range []bool{false, true} {
-		s.spec.Release = api
-		s.spec.Release.LacksFrontPage = isKnown
+	for _, status := range []string{"404", "403"} {
+		release := func(bundle string) app.Release {
+			next := s.nextRelease("red")
+			next.Bundle, next.Migrate = bundle, shell("true")
+			next.Web = []string{"node", "-e", "console.log('boot of " + bundle + status + "'); http.createServer((q, r) => r.writeHead(" + status + ").end()).listen(process.env.PORT)"}
+			return next
+		}
+		s.spec.Release = release("old")
 		s.restart()
-		next := api
-		next.Bundle, next.Version = "new", api.Version+1
-		var out bytes.Buffer
-		candidate, err := s.Replace(s.context(), next, s.spec.BundleDir, &out, nil)
+		require.NoError(t, s.Ensure(s.context(), app.Web))
+		candidate, err := s.Replace(s.context(), release("new"), s.spec.BundleDir, nil, nil)
 		require.NoError(t, err)
-		require.True(t, candidate.LacksFrontPage())
-		require.Equal(t, isKnown, !strings.Contains(out.String(), "Trying whether the current release"))
+		require.False(t, candidate.HasFrontPage())
 		candidate.Abandon()
+		eventually(t, "the log has the new boot", func() bool { return strings.Contains(s.logText(), "boot of new"+status) })
+		require.Equal(t, 1, strings.Count(s.logText(), "boot of old"+status), status)
+	}
+}
+
+func TestAReleaseThatIsNotRunningIsKnownByWhatItServed(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	for _, hadPage := range []bool{false, true} {
+		s.spec.Release.Bundle, s.spec.Release.HasFrontPage = "old", hadPage
+		s.restart()
+		next := s.nextRelease("red")
+		next.Bundle, next.Web = "new", []string{"node", "-e", "let n = 0; http.createServer((q, r) => r.writeHead(404).end(() => ++n > 5 && process.exit(3))).listen(process.env.PORT)"}
+		candidate, err := s.Replace(s.context(), next, s.spec.BundleDir, nil, nil)
+		require.Equal(t, hadPage, err != nil, "%v", err)
+		if err == nil {
+			candidate.Abandon()
+		}
 	}
 }

@@ -25,7 +25,7 @@ Clocks thus matter only for two changes from one release, with a new home betwee
 | A change that began earlier | Is refused if a later one |
 |---|---|
 | Deploy | Has chosen code |
-| Rollback | Has made any release |
+| Rollback | Has made any release. One that names no release is also refused after an earlier change, and [does not wait](../bugs/fixed/second-rollback-returns-to-bad.md) |
 | Any | Has set a variable, setting or switch that it would change |
 
 Refusing every overlap was weighed, and would fail two `env set` of different names. A list of folders is refused in either order if it would undo another's, since the client has worked it out from what it read.

@@ -35,7 +35,9 @@ func readOrder(call stackCall, change *client.Change) (err error) {
 
 // askToWait has a caller that orders its change try again, since the one that began last is to stay.
 func askToWait(change client.Change, err error) error {
-	if errors.Is(err, stack.ErrDeploying) && !change.Began.IsZero() {
+	if errors.Is(err, stack.ErrDeploying) && change.Rollback < 0 {
+		return failure(http.StatusConflict, "%s, so it is unclear which release is the one before: name the one to go back to", client.AppIsBusy)
+	} else if errors.Is(err, stack.ErrDeploying) && !change.Began.IsZero() {
 		return failure(http.StatusTooManyRequests, "%s; try again when it has ended", client.AppIsBusy)
 	}
 	return err
@@ -81,8 +83,18 @@ func checkNotOvertaken(change client.Change, releases []app.Release, now time.Ti
 	isLater := func(r app.Release) bool { return beganAfter(r, r.BeganUnixMS, change, now) }
 	if (change.Code != nil || change.Rollback != 0) && beganAfter(chooser, chooser.OrderedUnixMS, change, now) || change.Rollback != 0 && slices.ContainsFunc(releases, isLater) {
 		return failure(http.StatusConflict, "another deploy, rollback or change that began after this one has ended first, so the app stays at v%d: try again to replace it", current.Version)
+	} else if change.Rollback < 0 && !beganFrom(current, change) {
+		return failure(http.StatusConflict, "the app has got v%d since this rollback began, so it is unclear which release is the one before: name the one to go back to", current.Version)
 	}
 	return nil
+}
+
+// beganFrom reports whether a release was current already as a change began. Its time is kept to the second.
+func beganFrom(current app.Release, change client.Change) bool {
+	if seen := change.Outset; seen.UnixMS != 0 && (seen.Late == 0 || seen.Version != current.Version) {
+		return seen.Version == current.Version
+	}
+	return change.Began.IsZero() || current.Created.Unix() <= change.Began.Unix()
 }
 
 // checkUndoesNothing refuses a change to what a later one has set, and lists of folders that were worked out from those of an earlier release.

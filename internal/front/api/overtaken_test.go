@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/client"
+	"tidewell/internal/stack"
 )
 
 func TestAClockThatWasAheadBarsNoDeploy(t *testing.T) {
@@ -86,6 +87,21 @@ func TestAChangeUndoesNoneThatBeganAfterIt(t *testing.T) {
 		require.NoError(t, h.end(earlier), name)
 		require.NoError(t, h.end(later), name)
 	}
+}
+
+func TestARollbackGoesBackOnlyFromTheReleaseThatItSaw(t *testing.T) {
+	for _, late := range []time.Duration{0, 5 * time.Second} {
+		h := newHistory(t)
+		first, second := h.begin(client.Change{Rollback: -1}), h.begin(client.Change{Rollback: -1})
+		require.NoError(t, h.end(first))
+		if h.releases[1].Created = h.now; late > 0 { // its read was held up until now
+			second.Outset.Version, second.Outset.Late = 2, late
+		}
+		require.ErrorContains(t, h.end(second), "name the one to go back to")
+		second.Rollback = 1
+		require.NoError(t, h.end(second))
+	}
+	require.ErrorContains(t, askToWait(client.Change{Rollback: -1, Began: time.Now()}, stack.ErrDeploying), "name the one")
 }
 
 func TestTheLogOrdersDeploysWhateverTheClockSays(t *testing.T) {

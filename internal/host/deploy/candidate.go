@@ -25,7 +25,7 @@ type Candidate struct {
 	note      string  // why it has booted
 	decided   sync.Once
 
-	lacksFrontPage bool
+	hasFrontPage bool
 }
 
 func (d *Deployer) newCandidate(g *guest.Guest, release app.Release, bundleDir string, place Place) *Candidate {

@@ -44,7 +44,7 @@ func (c *Candidate) deployProbe(ctx context.Context) service.HTTPProbe {
 func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Writer) error {
 	healthPath := c.release.HealthPath
 	current, _ := c.stack.App.Current()
-	c.lacksFrontPage = c.release.LacksFrontPage && c.release.Bundle == current.Bundle
+	c.hasFrontPage = c.release.HasFrontPage && c.release.Bundle == current.Bundle
 	var status int
 	server.HTTPProbe = server.HTTPProbe.Noting(&status)
 	if err := c.start(ctx, server, out); err != nil {
@@ -64,15 +64,20 @@ func (c *Candidate) startAndJudge(ctx context.Context, server Program, out io.Wr
 		return nil
 	}
 	grade, objection := c.grade(ctx, enough)
-	c.lacksFrontPage = grade == service.Lacks
+	c.hasFrontPage = grade == service.Serves && healthPath == ""
 	if c.version.IsFenced() {
 		return ErrHasFiles
 	} else if objection == nil {
 		return nil
+	} else if grade == service.Lacks && !c.currentHasFrontPage(ctx) {
+		return nil
 	} else if out != nil {
 		fmt.Fprintf(out, "%v. Trying whether the current release does better; a --health-path that gives 200 would spare that.\n", objection)
 	}
-	least, err := c.gradeCurrent(ctx, current, server)
+	least, err := service.Serves, error(nil)
+	if grade != service.Lacks {
+		least, err = c.gradeCurrent(ctx, current, server)
+	}
 	if err != nil {
 		return err
 	} else if least = min(least, enough); least > grade {
@@ -88,7 +93,7 @@ func (c *Candidate) tellOfBrokenPage(ctx context.Context, server Program, probed
 		return nil
 	}
 	grade, objection := c.grade(ctx, service.Lacks)
-	if c.lacksFrontPage = grade == service.Lacks; objection == nil {
+	if c.hasFrontPage = grade == service.Serves; objection == nil {
 		return nil
 	} else if !wait.For(ctx, errorLogPatience) {
 		return context.Cause(ctx)
@@ -115,7 +120,7 @@ func (c *Candidate) enoughAfter(current app.Release, status int) service.Grade {
 		return service.TurnsAway
 	case wasLive && c.release.Bundle != current.Bundle:
 		return service.Forbids
-	case current.LacksFrontPage, afterSite, c.folders.AreOnTrial() && len(c.release.Migrate) > 0: // no trial of the current release would tell more
+	case afterSite:
 		return service.Lacks
 	}
 	return service.Serves
@@ -127,8 +132,33 @@ func (c *Candidate) grade(ctx context.Context, enough service.Grade) (grade serv
 	return grade, objection
 }
 
+// gradeRunning asks the version that serves, if there is one.
+func (c *Candidate) gradeRunning(ctx context.Context) (grade service.Grade, isRunning bool) {
+	_, running := c.stack.App.Current()
+	if running == nil || c.place.IsVacated() {
+		return 0, false
+	}
+	_, _ = running.Probe(ctx, service.GradeProbe(c.stack.App.HostName(), c.release.HealthPath, service.Serves, &grade))
+	return grade, true
+}
+
+// currentHasFrontPage boots nothing: every API gives 404 there.
+func (c *Candidate) currentHasFrontPage(ctx context.Context) bool {
+	if grade, isRunning := c.gradeRunning(ctx); isRunning {
+		return grade == service.Serves
+	}
+	current, _ := c.stack.App.Current()
+	return current.HasFrontPage
+}
+
 // gradeCurrent boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
+// After a migration the version that serves is asked instead, since an app that fits the schema to itself as it boots would undo that.
 func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server Program) (service.Grade, error) {
+	if len(c.release.Migrate) > 0 {
+		if grade, isRunning := c.gradeRunning(ctx); isRunning {
+			return grade, nil
+		}
+	}
 	dir, err := c.stack.App.FindBundle(ctx)
 	if damage.Proved(err) {
 		return service.Crashes, nil
@@ -148,5 +178,5 @@ func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, serve
 	return grade, nil
 }
 
-// LacksFrontPage is for the field of that name in its release.
-func (c *Candidate) LacksFrontPage() bool { return c.lacksFrontPage }
+// HasFrontPage is for the field of that name in its release.
+func (c *Candidate) HasFrontPage() bool { return c.hasFrontPage }

@@ -103,7 +103,7 @@ func deploy(ctx context.Context, v stack.Visit, edit func(app.Release) (app.Rele
 		return app.Release{}, err
 	}
 	defer candidate.Abandon()
-	next.LacksFrontPage = candidate.LacksFrontPage()
+	next.HasFrontPage = candidate.HasFrontPage()
 	failpoint.Hit("deploy.tried")
 	if err := commitRelease(ctx, v, next, opts); err != nil {
 		return app.Release{}, err

@@ -26,8 +26,10 @@ var developmentSwitches = []struct {
 // debugFlag and modeName match the switches that each app reads in its own way. To one any text is true, and to another all but "False".
 var (
 	debugFlag = regexp.MustCompile(`(^|_)(DEBUG|DEBUGGING|DEV|DEVMODE|DEVELOPMENT)(_|$)`)
-	modeName  = regexp.MustCompile(`(^|_)(ENV|ENVIRONMENT|MODE|STAGE|PROFILE|PROFILES_ACTIVE)$`)
-	debugMode = regexp.MustCompile(`(?i)^(dev|develop|development|debug)$`)
+	// plainDebug is one that nobody means to turn on by a file.
+	plainDebug = regexp.MustCompile(`^((APP|DJANGO|SANIC|FASTAPI)_)?DEBUG$`)
+	modeName   = regexp.MustCompile(`(^|_)(ENV|ENVIRONMENT|MODE|STAGE|PROFILE|PROFILES_ACTIVE)$`)
+	debugMode  = regexp.MustCompile(`(?i)^(dev|develop|development|debug)$`)
 )
 
 // truth also matches what a shell would have expanded, which as text is not false.
@@ -90,14 +92,15 @@ func takeDebugFlags(dotenv, onPurpose map[string]string) (undecided []string) {
 	return undecided
 }
 
-// checkDebugFlags asks for a value once, since the app then keeps it.
+// checkDebugFlags asks for a value once, since the app then keeps it. It asks too if the value so far is the file's, which has changed.
 func checkDebugFlags(undecided []string, current app.Release) error {
 	for _, name := range undecided {
 		value, isSet := current.Env[name]
-		if fromFile, isKnown := current.EnvFromFile[name]; !isSet || isOwnSwitchOn(name, value) && (fromFile || !isKnown) {
+		if fromFile, isKnown := current.EnvFromFile[name]; !isSet || isOwnSwitchOn(name, value) && (fromFile || !isKnown) || fromFile && !plainDebug.MatchString(name) {
 			return fmt.Errorf("the file of variables turns %s on, which can show visitors the app's secrets, and apps differ in what turns it off: "+
 				"give this one's value once, as in -e %[1]s=False, -e %[1]s=0, -e %[1]s=production or -e %[1]s=", name)
 		}
+		fmt.Fprintf(os.Stderr, "Keeping the app's value of %s, which the file of variables would turn on: give -e %[1]s=VALUE to change it.\n", name)
 	}
 	return nil
 }

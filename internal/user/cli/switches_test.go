@@ -20,6 +20,8 @@ func TestAnAppsOwnDebugSwitchNeedsItsOwnersWord(t *testing.T) {
 	require.Error(t, checkDebugFlags(undecided[:1], current))
 	current.EnvFromFile["ASPNETCORE_ENVIRONMENT"] = false
 	require.NoError(t, checkDebugFlags(undecided[:1], current))
+	current = app.Release{Env: map[string]string{"PAYMENT_MODE": "live"}, EnvFromFile: map[string]bool{"PAYMENT_MODE": true}}
+	require.Error(t, checkDebugFlags([]string{"PAYMENT_MODE"}, current), "the file's change must not be dropped")
 }
 
 func TestASwitchIsOnWheneverItsReaderTakesItSo(t *testing.T) {

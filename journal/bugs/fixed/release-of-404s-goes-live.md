@@ -9,8 +9,14 @@ Status: fixed. Rank C.
 **Tried earlier.** [Other refusals](../fixed/refusing-release-goes-live.md) were made to fail. Grading a 404 lower was weighed and not built: every API with no front page would boot three times in each deploy, once as the old release on the new schema.
 Storing in each release whether it had a front page was weighed too: a first release is never asked for it, so the second would go unchecked.
 
-**Fix.** Both together. A 404 grades lower than a page, and a release notes that it gave one. After such a release a 404 passes at once. After any other, the current release is booted to compare.
+**A first fix lost data.** It did both: a release noted its 404, and after any other the current release was booted to compare. A tester, a model, showed within minutes that this boots every older API after the new migration.
+An app that fits the schema to its models as it boots, as Sequelize and TypeORM can, then dropped the column that the migration had filled.
 
-**Cost.** An API boots three times in one deploy, and in each while a replica is below level 8. An app that gives up its front page on purpose needs a `--health-path`. A changed variable that loses the routes is still not seen.
+**Fix.** Nothing is booted for a 404. The version that serves is asked for its front page. If it has been stopped, its release's note tells whether it had one, and with no note the 404 passes.
+The older comparison, for 400, 403 and 500, had the same danger, so a release with a migration now asks the version that serves there too.
 
-**Tests.** `TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo`, `TestAnAppThatIsKnownToLackAFrontPageBootsOnce`.
+**Cost.** One more `GET /` in an API's deploy. An app that gives up its front page on purpose needs a `--health-path`.
+
+**What remains.** A changed variable that loses the routes is not seen. An app that must stop first, and whose new front page gives 400, 403 or 500, still has its old release booted after the migration, as it would after any failed deploy.
+
+**Tests.** `TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo`, `TestTheCurrentReleaseIsNotBootedForA404OrAfterAMigration`, `TestAReleaseThatIsNotRunningIsKnownByWhatItServed`.
