@@ -30,6 +30,7 @@ func TestDeploy(t *testing.T) {
 		"migrate":   releaseLineRunsFirst,
 		"lazy":      noStartWaitsForARequest,
 		"input":     badInputIsExplained,
+		"imagehome": anImageKeepsItsHomeThroughAMaintenancePage,
 		"image":     imageBringsItsOwnRoot,
 		"ipv6":      aListenerWithOnlyIPv6IsReached,
 		"dotted":    aVariableThatTheShellWouldDropIsRefused,

@@ -38,15 +38,20 @@ func withLayer(t *testing.T, base v1.Image, files map[string]string) v1.Image {
 	return image
 }
 
-func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
+func imageApp(t *testing.T) string {
 	dir := harness.TempDir(t)
 	build := exec.Command("go", "build", "-ldflags=-s", "-o", dir, "./testdata/imageapp")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	require.NoError(t, build.Run())
 	program, err := os.ReadFile(filepath.Join(dir, "imageapp"))
 	require.NoError(t, err)
+	return string(program)
+}
+
+func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
+	dir := harness.TempDir(t)
 	first, err := mutate.Config(
-		withLayer(t, empty.Image, map[string]string{"opt/bin/serve": string(program), "srv/page": "first", "srv/removed": ""}),
+		withLayer(t, empty.Image, map[string]string{"opt/bin/serve": imageApp(t), "srv/page": "first", "srv/removed": ""}),
 		v1.Config{Entrypoint: []string{"serve"}, Cmd: []string{"arg"}, Env: []string{"PATH=/opt/bin", "A=image", "B=image"}, WorkingDir: "/srv"})
 	require.NoError(t, err)
 	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))

@@ -166,11 +166,12 @@ func (v *deployVerb) sendImage(ctx context.Context, api *client.Client, source s
 	if err := image.Flatten(); err != nil {
 		return err
 	}
-	current, _, err := currentRelease(ctx, api, v.App.Name)
+	current, server, err := currentRelease(ctx, api, v.App.Name)
 	if err != nil {
 		return err
 	}
 	nameChangedSettings(current, *change)
+	current.Version, current.ImageEnv = server.Version, server.ImageEnv // a site, such as a maintenance page, says nothing of where the files are
 	if err := fitFolders(ctx, api, v.App.Name, image, p, current, change); err != nil {
 		return err
 	}

@@ -13,4 +13,6 @@ An image that sets another `HOME` itself is refused until `-e HOME` says which i
 
 The first guess now also counts a `VOLUME` in the home, files without a dot (`~/nltk_data`), and what `~/.cache` has beside package managers' downloads. The same tester had found those hidden. The working folder does not count, or every `/home/node/app` would get a read-only home.
 
-**Tests.** `TestAHomeWithTheAppsFilesNeverMovesByItself`, `TestAHomeCountsOnlyIfSomethingIsInstalledThere`.
+**A bug of that fix.** It read the home from the current release. After a maintenance page, which is a site and has none, the very same image got `/data`. A second tester, a model, found that. The last release that was no site now counts, also for [linked volumes](image-link-moves-volume.md).
+
+**Tests.** `anImageKeepsItsHomeThroughAMaintenancePage`, `TestAHomeWithTheAppsFilesNeverMovesByItself`, `TestAHomeCountsOnlyIfSomethingIsInstalledThere`.

@@ -19,6 +19,10 @@ func main() {
 		if r.URL.Path == "/append" {
 			_, _ = held.WriteString("+")
 		}
+		if r.URL.Path == "/home" {
+			fmt.Fprint(w, os.Getenv("HOME"))
+			return
+		}
 		if r.URL.Path == "/data" {
 			names, _ := filepath.Glob("/data/*")
 			fmt.Fprint(w, names)
