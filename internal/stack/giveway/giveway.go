@@ -33,7 +33,7 @@ type Mover struct {
 	logger    *slog.Logger
 	refused   sync.Map // app.ID to the time of its last refusal here
 	moving    sync.Map // has the app.ID of each Refused that is at work
-	leftShort sync.Map // has the app.ID of each stack that is leaving a short disk, or has lately tried to
+	leftShort rests
 }
 
 // New begins to answer the other nodes.

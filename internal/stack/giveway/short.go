@@ -18,7 +18,7 @@ const (
 	diskLook = time.Second
 	// sleepersLook is the time between looks at the stacks that sleep here, each of which is a read.
 	sleepersLook = 30 * time.Second
-	// A stack's images go with it, and may make its next home short. So it leaves a node once in leaveMemory.
+	// A stack's images go with it, and may make its next home short. So it leaves a node once in leaveMemory, while it can write there.
 	leaveMemory = 10 * time.Minute
 	// handOverTimeout only frees a move that is stuck. It allows for large images.
 	handOverTimeout = 10 * time.Minute
@@ -127,7 +127,7 @@ func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.C
 	if to == 0 {
 		return
 	}
-	if _, lately := m.leftShort.LoadOrStore(id, nil); lately {
+	if !m.leftShort.begin(id, m.stacks.Active(id) && m.stacks.IsOutOfRoom(id)) {
 		return
 	}
 	rest := leaveMemory
@@ -141,5 +141,5 @@ func (m *Mover) leaveIfShort(ctx context.Context, id app.ID, move func(context.C
 		rest = moveTimeout
 		m.logger.Warn("stack did not leave a short disk", "stack", id, "error", err)
 	}
-	time.AfterFunc(rest, func() { m.leftShort.Delete(id) })
+	m.leftShort.end(id, rest)
 }

@@ -16,4 +16,6 @@ Status: open. Rank C.
 
 **Cause.** Not traced. The wake's `Server-Timing` has 4.5 s of `lookup` and 6.4 s of `held`, so the wait came before the restore.
 
-**Test.** None.
+A refused move [used to change a drain's standby and its requests' deadline](../fixed/orders-change-each-other.md). That may have been the cause, but it is not shown.
+
+**Test.** `TestADrainThatMeetsASleepAndAMoveHoldsRequestsBriefly` simulates the three steps, without the backup or a new replica. It has not shown the bug.

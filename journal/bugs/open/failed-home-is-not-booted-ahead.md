@@ -8,4 +8,4 @@ Status: open. Rank C.
 
 **Cause.** `wouldBoot` leaves an open epoch to its owner while that node is up and votes. The owner's own try fails on its disk.
 
-**Test.** `TestAHomeThatACheckpointFillsIsLeft` has the set-up, and sends the request.
+**Test.** `TestAStackWhoseHomesDiskHasFailedIsBootedAhead` is expected to fail. It simulates a disk that hangs. `TestAHomeThatACheckpointFillsIsLeft` has the set-up, and sends the request.

@@ -10,4 +10,4 @@ From the developers' own runs; they are models.
 One app's save took 4.8 s, which is not traced. A visitor can also meet a sleeper that is being saved for the reboot.
 A sleeper that has gone unused for long enough is still renewed by a stop. That run's short `--renew-within` makes that 40 s, where the default has 10 minutes.
 
-**Test.** `tidelab bench rolling`.
+**Tests.** `tidelab bench rolling`. `TestATurnOfARollOfRebootsHoldsABusyStackOnce` is expected to fail, and shows only the second hold.

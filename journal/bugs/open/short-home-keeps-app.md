@@ -1,6 +1,6 @@
-# An app can stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node.
+# An app could stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node.
 
-Status: partly fixed. Rank C.
+Status: fixed. Rank C.
 
 **Found by** [a tester of the rules for short disks](../../runs/testers-of-cc730220.md#short-disks), a model.
 
@@ -10,4 +10,8 @@ Status: partly fixed. Rank C.
 
 One whose volatile cache does not fit [no longer stays](../fixed/short-home-empties-cache.md#later).
 
-**Test.** None.
+**Fix.** An awake stack whose writes are refused, or about to be, rests only a minute. It still leaves only for a replica with room, in a quorum that has clearly more.
+
+**Cost.** An app that makes each home short in turn may move once a minute. The minute after a failed hand-over, and the two in which a stack cannot move back, stay.
+
+**Test.** `TestAStackWhoseWritesAreRefusedRestsOnlyAMinute` covers the rule. The tester's case was not run again on real nodes.

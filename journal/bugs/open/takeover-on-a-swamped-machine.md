@@ -9,3 +9,5 @@ One of its two other replicas was on a machine with about 100 runnable tasks for
 In the next run one stack was silent for 11.4 s, and two refusals through the same machine came after 5.1 s. No write was lost.
 
 **Cause.** Not traced. Presumably the swamped node took the stack, since a takeover that must boot does not ask how busy a machine's processors are.
+
+**Test.** `TestATakeoverAvoidsAStarvedReplica` is expected to fail. It shows that choice in simulation, and not the long silence.
