@@ -19,6 +19,7 @@ func TestOrdersThatWereConfirmedJustBeforeALossOutlastTheRestore(t *testing.T) {
 	lost, archive := startArchiving(t, harness.Options{Nodes: 1})
 	lost.Deploy("blog", siteFolder(t), "--history", "none")
 	revoked, kept := lost.Tidewell("tokens", "create", "leaked", "--app", "shop"), lost.Tidewell("tokens", "create", "kept", "--app", "shop")
+	appless := signUp(lost, "acme")
 	awaitArchived(lost, "shop")
 	awaitArchived(lost, "blog")
 	lost.Nodes[0].Stop(lost.Context()) // which saves the roster
@@ -29,6 +30,7 @@ func TestOrdersThatWereConfirmedJustBeforeALossOutlastTheRestore(t *testing.T) {
 	lost.Restart(lost.Nodes[0])
 	lost.Tidewell("tokens", "revoke", "leaked")
 	lost.Tidewell("suspend", "blog")
+	lost.Tidewell("suspend", "--account", "acme")
 	lost.Nodes[0].Kill()
 	require.NoError(t, os.WriteFile(rosters[0], earlier, 0o600))
 
@@ -36,6 +38,7 @@ func TestOrdersThatWereConfirmedJustBeforeALossOutlastTheRestore(t *testing.T) {
 	require.Contains(t, c.Tidewell("restore-cluster", "--from", archive), "leaked stays revoked")
 	require.Contains(t, c.As(revoked).Refused("status", "shop"), "revoked")
 	c.As(kept).Tidewell("status", "shop")
+	require.Contains(t, c.As(appless.Token).Refused("deploy", "more", siteFolder(t)), "the account acme is suspended")
 	requireSuspended(t, c, "blog")
 }
 
@@ -89,10 +92,12 @@ func TestAnAccountsBillOutlastsItsCluster(t *testing.T) {
 	})
 	lost.Nodes[0].Kill()
 
-	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive-key-file", keyFile(t, "right")}})
+	next := harness.TempDir(t)
+	c := harness.Start(t, harness.Options{Nodes: 1, NodeFlags: []string{"--archive", next, "--archive-key-file", keyFile(t, "right")}})
 	for visits := range 2 {
 		c.Tidewell("restore-cluster", "--from", archive)
 		require.EqualValues(t, 2+visits, billOf(c, "acme").Total.Requests)
+		require.DirExists(t, filepath.Join(lineageIn(t, next), "bills"), "the next restore would lack it")
 		visitThroughAll(t, c, "blog")
 	}
 }

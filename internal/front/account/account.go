@@ -49,6 +49,19 @@ func (a *Account) follow(s app.Standing) {
 	a.Suspended, a.Order = s.Suspension&app.SuspendedWithAccount != 0, s.AccountOrder
 }
 
+// Standing returns that of an app which has followed the account's last order.
+func (a Account) Standing() app.Standing {
+	return app.Standing{Suspension: app.Suspension(0).With(app.SuspendedWithAccount, a.Suspended), AccountOrder: a.Order}
+}
+
+// Following returns the account as it is after an order, unless it knows of a later one.
+func (a Account) Following(s app.Standing) Account {
+	if s.AccountOrder > a.Order {
+		a.follow(s)
+	}
+	return a
+}
+
 // CheckActive fails with ErrSuspended.
 func (a Account) CheckActive() error {
 	if a.Suspended {

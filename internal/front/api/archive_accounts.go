@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewell/internal/app"
 	"tidewell/internal/front/account"
 	"tidewell/internal/front/client"
@@ -25,11 +27,15 @@ func (a *API) ownerOfRestored(ctx context.Context, asked client.Unarchive, name 
 	} else if _, err := a.accounts().Get(ctx, owner); !errors.Is(err, account.ErrUnknown) {
 		return owner, err
 	}
-	archived, err := a.archivedAccount(ctx, asked)
+	lineage, err := a.openLineage(ctx, asked.ArchiveSource)
 	if err != nil {
 		return "", err
 	}
-	switch err := a.restoreAccount(ctx, archived); {
+	archived, err := a.archivedAccount(ctx, lineage, owner)
+	if err != nil {
+		return "", err
+	}
+	switch err := a.restoreAccount(ctx, lineage, archived); {
 	case !errors.Is(err, account.ErrExists):
 		return owner, err
 	case name == asked.ID.Name():
@@ -39,12 +45,7 @@ func (a *API) ownerOfRestored(ctx context.Context, asked client.Unarchive, name 
 }
 
 // archivedAccount does with the default ceilings if the roster lacks the account, which must keep no app out.
-func (a *API) archivedAccount(ctx context.Context, asked client.Unarchive) (account.Account, error) {
-	owner := asked.ID.Account()
-	lineage, err := a.openLineage(ctx, asked.ArchiveSource)
-	if err != nil {
-		return account.Account{}, err
-	}
+func (a *API) archivedAccount(ctx context.Context, lineage archive.Lineage, owner app.AccountID) (account.Account, error) {
 	roster, err := a.recentRoster(ctx, lineage)
 	if at := slices.IndexFunc(roster.Accounts, func(each account.Account) bool { return each.ID == owner }); at >= 0 {
 		return roster.Accounts[at], nil
@@ -52,25 +53,31 @@ func (a *API) archivedAccount(ctx context.Context, asked client.Unarchive) (acco
 	return account.New(owner), err
 }
 
-func (a *API) restoreAccount(ctx context.Context, archived account.Account) error {
+func (a *API) restoreAccount(ctx context.Context, lineage archive.Lineage, archived account.Account) error {
 	if err := a.checkAccountsAreKnown(); err != nil {
 		return err
 	}
-	return a.accounts().Add(ctx, archived)
+	last, err := lineage.AccountStanding(ctx, archived.ID)
+	if err != nil {
+		return err
+	}
+	return a.accounts().Add(ctx, archived.Following(last))
 }
 
 // restoreAccounts adds those that the cluster lacks, and returns those whose names others have.
 func (a *API) restoreAccounts(ctx context.Context, lineage archive.Lineage, roster archive.Roster) (displaced []string, _ error) {
-	for _, archived := range roster.Accounts {
-		if err := a.restoreAccount(ctx, archived); errors.Is(err, account.ErrExists) {
+	var bills errgroup.Group
+	bills.SetLimit(booksAtOnce)
+	for _, archived := range roster.Accounts { // in order, since the first of two with one name gets it
+		if err := a.restoreAccount(ctx, lineage, archived); errors.Is(err, account.ErrExists) {
 			displaced = append(displaced, archived.ID.Name())
 		} else if err != nil {
-			return nil, err
-		} else if err := a.restoreBill(ctx, lineage, archived.ID); err != nil {
-			return nil, err
+			return nil, errors.Join(err, bills.Wait())
+		} else {
+			bills.Go(func() error { return a.restoreBill(ctx, lineage, archived.ID) })
 		}
 	}
-	return displaced, nil
+	return displaced, bills.Wait()
 }
 
 // suspendAsArchived comes before the stack's first release, so that it never serves.

@@ -52,5 +52,14 @@ func (a *API) restoreBill(ctx context.Context, lineage archive.Lineage, owner ap
 	if err != nil || len(book.Rows) == 0 {
 		return err
 	}
-	return a.accounts().Inherit(ctx, owner, book)
+	if err := a.accounts().Inherit(ctx, owner, book); err != nil || a.Archiver == nil {
+		return err
+	}
+	if book, err = a.sumOfBooks(ctx, owner); err == nil { // a restore from this cluster may come before the keeper's next round
+		err = a.Archiver.NoteBill(ctx, owner, book)
+	}
+	if err != nil {
+		a.Logger.Warn("an account's usage was not archived; it will be tried again", "account", owner.Name(), "error", err)
+	}
+	return nil
 }

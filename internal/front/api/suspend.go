@@ -62,7 +62,7 @@ func (a *API) archiveStanding(ctx context.Context, id app.ID, orders app.Standin
 	}
 	state, err := a.Stacks.Peek(id)
 	if err == nil {
-		err = a.Archiver.NoteStanding(ctx, id, state.Standing(), state.Applied)
+		err = a.Archiver.NoteStanding(context.WithoutCancel(ctx), id, state.Standing(), state.Applied)
 	}
 	if err == nil || orders.Suspension == 0 {
 		return nil
@@ -98,8 +98,14 @@ func (a *API) suspendAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	var unarchived error
+	if a.Archiver != nil {
+		unarchived = a.Archiver.NoteAccount(context.WithoutCancel(r.Context()), owner.ID, owner.Standing())
+	}
 	if err := a.haveAllFollow(r, owner.Apps); err != nil {
 		return failure(http.StatusServiceUnavailable, "the account has changed, but not all its apps, so repeat this: %v", err)
+	} else if unarchived != nil && owner.Suspended {
+		return failure(http.StatusServiceUnavailable, "the account is suspended, but a restore would resume it, so repeat this once the archive answers: %v", unarchived)
 	}
 	return Answer(w, describeAccount(owner), nil)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -113,7 +114,7 @@ func (a *API) revokeAccountToken(w http.ResponseWriter, r *http.Request) error {
 func (a *API) revoke(w http.ResponseWriter, r *http.Request, name string) error {
 	mark, err := a.tokens().RevokeWithMark(r.Context(), name)
 	if mark != "" && a.Archiver != nil {
-		if err := a.Archiver.NoteRevoked(r.Context(), mark); err != nil {
+		if err := a.Archiver.NoteRevoked(context.WithoutCancel(r.Context()), mark); err != nil {
 			return failure(http.StatusServiceUnavailable, "the token no longer works, but a restore would bring it back until the archive answers again: %v", err)
 		}
 	}

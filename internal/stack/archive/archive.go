@@ -6,6 +6,7 @@
 //	LINEAGE/key-check                       tells a damaged roster from a wrong key while there is nothing else
 //	LINEAGE/revoked/MARK                    a token's revocation, until the roster has long had it
 //	LINEAGE/standing/ID                     a stack's last suspension or resume
+//	LINEAGE/accounts/ACCOUNT                the same for an account
 //	LINEAGE/bills/ACCOUNT                   all that an account has used
 //	LINEAGE/files/DIGEST                    a release's bundle
 //	LINEAGE/apps/ID/POINT-FROM-FIRST.data   a volume.Delta for each volume that differs from point FROM

@@ -32,6 +32,24 @@ func (a *Archiver) NoteStanding(ctx context.Context, id app.ID, standing app.Sta
 	return a.saveOrder(ctx, Lineage{}.standingPath(id), standingNote{standing.Suspension, standing.AccountOrder, applied})
 }
 
+// NoteAccount returns once a restore would give the account that standing.
+func (a *Archiver) NoteAccount(ctx context.Context, id app.AccountID, standing app.Standing) error {
+	return a.saveOrder(ctx, Lineage{}.accountPath(id), standingNote{Suspended: standing.Suspension, AccountOrder: standing.AccountOrder})
+}
+
+func (l Lineage) accountPath(id app.AccountID) string {
+	return path.Join(l.Name, "accounts", string(id))
+}
+
+// AccountStanding returns the last that was noted, or else that of no order.
+func (l Lineage) AccountStanding(ctx context.Context, id app.AccountID) (app.Standing, error) {
+	var note standingNote
+	if err := l.load(ctx, l.accountPath(id), &note); !isUnreadable(err) {
+		return app.Standing{Suspension: note.Suspended, AccountOrder: note.AccountOrder}, err
+	}
+	return app.Standing{}, nil
+}
+
 // NoteRevoked returns once Revoked has the mark.
 func (a *Archiver) NoteRevoked(ctx context.Context, mark string) error {
 	return a.saveOrder(ctx, path.Join(Lineage{}.revokedFolder(), mark), true)
@@ -42,7 +60,7 @@ func (a *Archiver) saveOrder(ctx context.Context, name string, value any) error 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*orderPatience)
+	ctx, cancel := context.WithTimeout(ctx, 2*orderPatience)
 	defer cancel()
 	o := order{name, encoded}
 	return a.orDeputy(ctx, a.saveOrderHere(ctx, o), orderCall, o)

@@ -8,7 +8,7 @@ Status: fixed. Rank A.
 
 **Cause.** A revocation reached the archive only with the next roster, and a suspension only with the next point. `recover` compared apps with their accounts as its last step.
 
-**Fix.** `tokens revoke` and `suspend` store a small object of their own before they answer, and a restore reads those. A revocation is only a name, so damage cannot undo it, and it is removed a day later, after a roster that was read since. Having the keeper save the roster at once was the other way: any customer could then have it read the whole directory without pause.
+**Fix.** `tokens revoke` and `suspend` store a small object of their own before they answer, and a restore reads those. An account has one too: a tester found that the first fix left out an account with no app. A revocation is only a name, so damage cannot undo it, and it is removed a day later, after a roster that was read since. Having the keeper save the roster at once was the other way: any customer could then have it read the whole directory without pause.
 
 A salvage reads the stack's account before the copy can serve. If the directory does not answer, the stack is suspended until the verb's last step.
 

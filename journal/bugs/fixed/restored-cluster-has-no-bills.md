@@ -8,7 +8,7 @@ Status: fixed. Rank B.
 
 **Cause.** Books were in the stacks' logs and the directory alone.
 
-**Fix.** The roster's keeper stores the sum of each account's books every ten minutes, from the replicas' files and without loading a log. A whole restore into another cluster adds that to `(earlier)`, once. A book in each link was the other way, but a site or an app that only reads makes no new points, and a copy of an app would bill its original's past again.
+**Fix.** The roster's keeper stores the sum of each account's books every ten minutes, from the replicas' files and without loading a log. A whole restore into another cluster adds that to `(earlier)`, once, and stores it in the new lineage. A keeper that cannot reach the store writes through another node. A tester found both of these missing in the first fix. A book in each link was the other way, but a site or an app that only reads makes no new points, and a copy of an app would bill its original's past again.
 
 **Cost.** One call to each replica of an account's app, and one small object for each account, in each round. Rounds are spaced so that they take at most a twentieth of the time.
 
