@@ -15,6 +15,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/store/group/disk"
@@ -62,6 +63,7 @@ func TestAVoterIsDemotedThoughItsSuccessorTakesNoCopy(t *testing.T) {
 		members, _ := nodes[0].Groups.Members(id)
 		require.ElementsMatch(c, []peer.ID{absent, nodes[3].id()}, members.Learners)
 	})
+	requireOnly([]*node{nodes[0], nodes[1], nodes[3]}) // the shards
 	nodes[0].switchOff()
 	start(nodes[0])
 	nodes[1].write(a.ID, "beside the dead")
@@ -101,7 +103,7 @@ func TestARecoveryThatOvertakesRepairLosesNothing(t *testing.T) {
 	nodes[1].stop()
 	start(nodes[2])
 	n.Repair.Close() // it still answers calls
-	require.NoError(t, n.Members.Remove(removed))
+	require.NoError(t, n.Members.RemoveEverywhere(t.Context(), removed))
 	stranded, _, err := nodes[2].Repair.FindStranded(t.Context())
 	require.NoError(t, err)
 	shard := stranded[len(stranded)-1]
@@ -157,7 +159,7 @@ func TestADemotedVoterStandsInForADiskThatHasFilled(t *testing.T) {
 	resize("64m")
 	full.fillDisk()
 	isFull.Store(true)
-	eventually(t, func(c *assert.CollectT) { require.Less(c, nodes[0].DiskFree(full.id()), int64(1<<20)) })
+	eventually(t, func(c *assert.CollectT) { require.Equal(c, seats.Failed, nodes[0].Seats(full.id()).Disk) })
 	start(nodes[2])
 	nodes[2].requireHas(a.ID, "on two disks")
 }

@@ -72,6 +72,11 @@ The first 1,000 seeds of it, of `TestOutliving` and of `TestRebootsAndDemotions`
 | 1 | The witness knew that the survivor's last entry was committed, and was taken for having moved on |
 | 3 | The survivor had rebooted, and the full disk had an entry that it lacked. See below |
 
+That version mostly lost its node while the group had three voters, and still passed with the witness taken out. It now waits for the node to be one of a pair, more often than not in the middle of a change, and CI's 12 seeds fail without the witness or without the rule for a full disk.
+No seed of 200 noticed a witness whose log was better, so `TestOnlyTheBetterLogGoesOnInTheMiddleOfAChange` covers that.
+
+Seeds 5,001 to 6,000 of all three then lost no write, and all healed. One reported a fork: a node had outlived its partner, gone back to an older disk before its heir had a copy, and later got the newer disk again. That branch had acknowledged nothing, and the test now allows the report for such a disk alone.
+
 ## What is left
 
 Each of these waits for room or for `remove`, and needs no `recover`. The simulation removes the node in the first two.

@@ -29,6 +29,9 @@ func (n *Node) SnapshotDisk() (restore func()) {
 	}
 }
 
+// AllowForks lets nodes report a forked history from now on.
+func (c *Cluster) AllowForks() { c.rolledBack.Store(true) }
+
 // ReadFile returns a file in the folder of the node's groups.
 func (n *Node) ReadFile(name string) ([]byte, error) {
 	f, err := n.disk.Mount(nil).Open(filepath.Join(n.dir, name))

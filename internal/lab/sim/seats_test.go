@@ -124,10 +124,26 @@ func (l *seatsRun) flap(bad *sim.Node, oldDisks bool) {
 		case 4:
 			if disks = append(disks, bad.SnapshotDisk()); oldDisks {
 				sim.Pick(dice, disks)()
+				// It may be from a branch that was given up: it had outlived its partner, and went back before its heir heard of that.
+				if log, err := bad.StoredLog(l.id); err == nil && log.Base.Index > 1 && log.Reigns()[len(log.Reigns())-1].Mark == 0 {
+					l.AllowForks()
+				}
 				bad.Start()
 			}
 		default:
 			l.Heal()
+		}
+	}
+}
+
+// awaitStep waits a while for the node to be one of a pair, in the middle of a change or not.
+func (l *seatsRun) awaitStep(n *sim.Node, inChange bool) {
+	for end := time.Now().Add(stormTime); time.Now().Before(end); l.Sleep(2 * time.Millisecond) {
+		if p := n.Process(); p != nil {
+			members, _ := p.Groups.Members(l.id)
+			if slices.Contains(seats.Pair(members), n.ID) && len(members.Outgoing) > 0 == inChange {
+				return
+			}
 		}
 	}
 }
@@ -152,9 +168,12 @@ func TestTwoGoodDisksServe(t *testing.T) {
 		bad, staysFull := sim.Pick(dice, l.Nodes), dice.Chance(0.5)
 		l.misled.Store(true)
 		l.flap(bad, dice.Chance(0.3))
+		l.Heal()
+		sim.Pick(dice, l.Nodes).SlowSyncs(dice.Between(0, 50*time.Millisecond))
+		l.awaitStep(bad, dice.Chance(0.6))
 		l.misled.Store(false)
 		l.over.Store(true)
-		if l.Heal(); staysFull {
+		if l.Sleep(dice.Between(0, sim.Pick(dice, []time.Duration{time.Millisecond, 60 * time.Millisecond}))); staysFull {
 			bad.FillDisk()
 		} else {
 			bad.Destroy()

@@ -277,3 +277,33 @@ func TestAReplicaThatWasOutlivedRefillsNobody(t *testing.T) {
 		c.write(1, 2, 1)
 	})
 }
+
+func TestOnlyTheBetterLogGoesOnInTheMiddleOfAChange(t *testing.T) {
+	t.Parallel()
+	inCluster(t, 3, func(c *cluster) {
+		c.demote()
+		c.nodes[3].start()
+		c.write(2, 0, 1)
+		g := c.lead(2)
+		c.nodes[1].hookDisk(func(string, string) error {
+			if len(g.Members().Outgoing) > 0 {
+				c.nodes[1].cutFrom.Store(2) // it stores the second step, and the leader never hears of that
+			}
+			return nil
+		})
+		require.Error(t, g.Replace(c.ctx(), 0, 3))
+		c.isolate(1, true)
+		_, _, err := g.Propose(record(1)).Wait(c.ctx())
+		require.ErrorIs(t, err, group.ErrOutcomeUnknown)
+		c.nodes[1].hookDisk(nil)
+		g.Close()
+		c.nodes[2].kill()
+		c.nodes[2].gone.Store(true)
+		c.isolate(1, false)
+
+		require.ErrorIs(t, c.host(1).Outlive(testGroup, 3), group.ErrMayLack)
+		require.NoError(t, c.host(3).Outlive(testGroup, 1))
+		c.write(3, 2, 1)
+		c.requireRecords(1, 3)
+	})
+}
