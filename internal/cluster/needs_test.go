@@ -68,7 +68,7 @@ func TestRepairPrefersANodeWhereTheAppCanRunButMakesItsCopyAnyway(t *testing.T) 
 	nodes[0].stop()
 	nodes[4].requireHas(a.ID, "last")
 	require.False(t, nodes[3].Groups.Holds(directory.GroupID(a.ID)))
-	requireOnly(nodes[1:], a)
+	requireOnly(nodes[1:]) // the shards
 	nodes[2].stop()
 	nodes[3].requireHas(a.ID, "last")
 }
