@@ -193,7 +193,7 @@ func (k *Keeper) copyInto(ctx context.Context, server Server, u Upgrade, b Sourc
 		return err
 	}
 	failpoint.Hit("upgrade.staged")
-	if err := errors.Join(b.CheckSize(), u.CheckNodes(ctx)); err != nil {
+	if err := u.CheckNodes(ctx); err != nil {
 		return err
 	}
 	_, _ = changes.WriteTo(b.Notes) // the user may have left, which the swap notices

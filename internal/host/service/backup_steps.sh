@@ -152,7 +152,12 @@ note_omissions() {
 		SELECT 'The dump has no grants, so a restore undoes each ALTER DEFAULT PRIVILEGES.' FROM pg_default_acl WHERE defaclrole = 'app'::regrole LIMIT 1;
 		SELECT format('The dump lacks %s and its rows, as it was added to the extension %I: take it out with ALTER EXTENSION ... DROP.', c.oid::regclass, extname)
 		FROM pg_class c JOIN pg_depend ON (classid, objid, deptype) = (c.tableoid, c.oid, 'e') JOIN pg_extension e ON e.oid = refobjid
-		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p', 'm', 'S') AND c.oid <> ALL (coalesce(extconfig, '{}')) ORDER BY 1
+		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p', 'm', 'S') AND c.oid <> ALL (coalesce(extconfig, '{}')) ORDER BY 1;
+		SELECT format('A restore puts the inherited columns of %s first, in their parents'' order: name the columns in each INSERT and SELECT.', attrelid::regclass) FROM (
+			SELECT attrelid, attnum, (SELECT min(inhseqno * 10000 + p.attnum) FROM pg_inherits JOIN pg_attribute p ON p.attrelid = inhparent WHERE inhrelid = a.attrelid AND p.attname = a.attname) AS inherited
+			FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid
+			WHERE c.oid IN (SELECT inhrelid FROM pg_inherits) AND relkind = 'r' AND NOT relispartition AND relpersistence <> 't' AND attnum > 0 AND NOT attisdropped) columns
+		GROUP BY attrelid HAVING array_agg(attnum ORDER BY attnum) <> array_agg(attnum ORDER BY inherited, attnum) ORDER BY 1
 	SQL
 }
 

@@ -13,7 +13,7 @@ A database's connection limit and comment were dropped. An index on a function t
 So is a `tsvector` that the app has stored, and a table that the new version cannot analyze. One function now has all steps for both runs, the check of the size included.
 
 **What it does not compare.** Printed expressions: a `CHECK (v IN (...))` on `varchar` prints differently after any load, so most databases would be refused. The loader checks their operators.
-The trial counts no WAL, so a copy within about 32 MB of `--disk` can still fail after the stop.
+Both runs take the size from `pg_database_size`. The real one at first also measured the volume, and so failed a full database that the trial had passed.
 
 **A wrong first try** summed the rows with an empty search path. The planner parses the functions of a table's indexes even for a plain scan, and failed on the same index.
 A second one refused any database with a name such as `json`, which later versions quote. A tester, a model, found that. Such quotes are now ignored: see `TestAWordThatALaterVersionReservesIsNoDifference`.

@@ -1,0 +1,26 @@
+package host
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
+)
+
+func TestAChildTableKeepsTheOrderOfItsColumns(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.mustRun(`psql "$DATABASE_URL" -c 'CREATE TABLE things (id int); CREATE TABLE books (pages int) INHERITS (things); ALTER TABLE things ADD price int;
+		CREATE TABLE pens (colour text) INHERITS (things); INSERT INTO books VALUES (1, 300, 20)'`)
+	var dump, notes bytes.Buffer
+	_, err := s.DumpDatabase(s.context(), &dump, &notes)
+	require.NoError(t, err)
+	require.Contains(t, notes.String(), "inherited columns of public.books")
+	require.NotContains(t, notes.String(), "pens")
+	require.NoError(t, s.LoadBackup(s.context(), backupOf(&dump, 0, &notes)))
+	row := s.mustRun(`psql "$DATABASE_URL" -Atc 'TABLE books'`)
+	known.Bug(t, "restore-reorders-inherited-columns", func(t known.T) { assert.Equal(t, "1|300|20", row) })
+}
