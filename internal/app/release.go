@@ -23,6 +23,8 @@ type Release struct {
 	// BeganUnixMS is when the change that made it began, by the home's clock, and BeganFrom the version that was current then, if known.
 	BeganUnixMS int64 `cbor:"470,keyasint,omitempty" json:"-" level:"8,optional"`
 	BeganFrom   int   `cbor:"471,keyasint,omitempty" json:"-" level:"8,optional"`
+	// Named has the variables, settings and switches that the change gave, even with the values that they had.
+	Named []string `cbor:"474,keyasint,omitempty" json:"-" level:"8,optional"`
 	// HasFrontPage says that it served that when it was tried, so the next release must too.
 	HasFrontPage bool `cbor:"473,keyasint,omitempty" json:"-" level:"8,optional"`
 	// Untried says that it was recorded without being run.

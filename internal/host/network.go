@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"net/netip"
 	"slices"
 
 	"tidewell/internal/app"
@@ -64,7 +63,7 @@ func (in *Instance) openNetwork() (*network, error) {
 	}
 	outbound := in.host.outbound
 	outbound.Gate, outbound.Logf, outbound.Unread = in.gate, in.log.Printf, box.Unread
-	outbound.Admit = func(from, to netip.AddrPort) error { return in.admitOutbound(box, from, to) }
+	outbound.Admit = func(inner *net.TCPConn) error { return in.admitOutbound(box, inner) }
 	outbound.Diverted = func(conn *net.TCPConn) error { return in.serveHeldCaller(links, conn) }
 	n := &network{box: box, links: links, gateway: egress.Serve(box.Exit, box.Resolver, outbound)}
 	for name := range serverPorts {

@@ -2,10 +2,13 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/netip"
+	"io"
+	"net"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/egress"
@@ -32,7 +35,7 @@ var errKeptIn = errors.New("a migration that no release line names reaches only 
 
 // admitOutbound refuses the connections of a command that is kept in. It shares the stack's network with the app, so while
 // it runs a connection must be seen to be another's. One that is closed already can hear no database, and passes if the app runs.
-func (in *Instance) admitOutbound(box *sandbox.Box, from, to netip.AddrPort) error {
+func (in *Instance) admitOutbound(box *sandbox.Box, inner *net.TCPConn) error {
 	var kept *process
 	var others []*process
 	in.mu.Lock()
@@ -47,6 +50,7 @@ func (in *Instance) admitOutbound(box *sandbox.Box, from, to netip.AddrPort) err
 	if kept == nil {
 		return nil
 	}
+	from, to := inner.RemoteAddr().(*net.TCPAddr).AddrPort(), inner.LocalAddr().(*net.TCPAddr).AddrPort()
 	inode, err := box.SocketFrom(from, to)
 	if inode != 0 && !kept.cell.HoldsSocket(inode) {
 		if slices.ContainsFunc(others, func(p *process) bool { return p.cell.HoldsSocket(inode) }) {
@@ -59,6 +63,16 @@ func (in *Instance) admitOutbound(box *sandbox.Box, from, to netip.AddrPort) err
 	} else if inode == 0 && slices.ContainsFunc(others, (*process).isOfApp) {
 		return nil
 	}
-	kept.keptIn(to)
+	kept.keptIn(to, greetsPostgres(inner))
 	return errKeptIn
+}
+
+// greetsPostgres reports whether a caller begins with protocol 3, or with a request for encryption.
+func greetsPostgres(caller net.Conn) bool {
+	const patience, protocol, request = 2 * time.Second, 3, 1234
+	var head [8]byte // a length, and two halves of a version
+	_ = caller.SetReadDeadline(time.Now().Add(patience))
+	_, err := io.ReadFull(caller, head[:])
+	major := binary.BigEndian.Uint16(head[4:])
+	return err == nil && binary.BigEndian.Uint16(head[:]) == 0 && (major == protocol || major == request)
 }

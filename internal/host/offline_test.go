@@ -47,7 +47,7 @@ func TestACommandThatIsKeptInLeavesTheAppItsWayOut(t *testing.T) {
 	go func() {
 		_, err := s.Run(s.context(), RunSpec{
 			Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell(`node -e '` + call + `.then(console.log)'; cat`),
-			Stdin: stdin, Stdout: &printed, KeptIn: func(to netip.AddrPort) { tried <- to },
+			Stdin: stdin, Stdout: &printed, KeptIn: func(to netip.AddrPort, _ bool) { tried <- to },
 		})
 		ended <- err
 	}()

@@ -46,7 +46,7 @@ type program struct {
 	yieldsFiles bool
 	isCandidate bool // it is started by a deploy that is not decided
 	// keptIn is RunSpec.KeptIn.
-	keptIn func(tried netip.AddrPort)
+	keptIn func(tried netip.AddrPort, isPostgres bool)
 	// terminal is nil but for a command that has one.
 	terminal *Terminal
 }

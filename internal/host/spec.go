@@ -153,7 +153,7 @@ type RunSpec struct {
 	// Starting, if set, is called once the parts are up, before the command starts.
 	Starting func()
 	// KeptIn, if set, lets the command connect only to the stack's own servers, and is told where else it has tried.
-	KeptIn func(tried netip.AddrPort)
+	KeptIn func(tried netip.AddrPort, isPostgres bool)
 	// LogAs, if set, sends the output to the app's log, from that source, and to neither stream.
 	LogAs string
 	// Terminal, if set, needs Stdin and Stdout.

@@ -19,8 +19,10 @@ it passes if the app runs, since the app may have sent a message and left, and n
 
 | It was refused | The app's last server | The deploy |
 |---|---|---|
-| Only ports 80 and 443, where tools report their use and their errors | Any | Fails, and names the lines to add |
-| Another port | Had a migration | Fails likewise, since the new code may need its tables |
-| Another port | Had none, or the app is new | Goes on, says so, and records no migration |
+| Only connections that are not to a PostgreSQL, as when a tool reports its errors | Any | Fails, and names the lines to add |
+| One that began with the greeting of PostgreSQL | Had a migration | Fails likewise, since the new code may need its tables |
+| One that began with the greeting of PostgreSQL | Had none, or the app is new | Goes on, says so, and records no migration |
+
+At first any port but 80 and 443 counted as a database, and [a broken migration went live](../bugs/fixed/failed-migration-goes-live.md).
 
 The client says `?detected=true`, which an earlier node ignores. A field in the body would have had every such deploy refused during an upgrade.

@@ -28,6 +28,6 @@ Clocks thus matter only for two changes from one release, with a new home betwee
 | Rollback | Has made any release. One that names no release is also refused after an earlier change, and [does not wait](../bugs/fixed/second-rollback-returns-to-bad.md) |
 | Any | Has set a variable, setting or switch that it would change |
 
-Refusing every overlap was weighed, and would fail two `env set` of different names. A list of folders is refused in either order if it would undo another's, since the client has worked it out from what it read.
+A release lists what its change named, since [one that changes nothing must protect its values too](../bugs/fixed/waiting-changes-swap.md). Refusing every overlap was weighed, and would fail two `env set` of different names. A list of folders is refused in either order if it would undo another's, since the client has worked it out from what it read.
 
-**Limits.** Only the ten kept releases are compared, though the time of the code's choice is handed down. A rewind or a restore overtakes nothing. A later change that set a value to what it was already leaves no trace.
+**Limits.** Only the ten kept releases are compared, though the time of the code's choice is handed down. A rewind or a restore overtakes nothing.

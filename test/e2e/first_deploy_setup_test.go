@@ -41,16 +41,17 @@ func onlyANewAppBeginsToMigrate(t *testing.T, c *harness.Cluster, name string) {
 
 // aDetectedMigrationStaysInside has a stand-in that calls an address which no node lets out, so only the reason of the refusal tells.
 func aDetectedMigrationStaysInside(t *testing.T, c *harness.Cluster, name string) {
+	const postgres, report = "CALLS=0000000804d2162f", "CALLS=504f5354202f2048"
 	folder := harness.Folder(t, map[string]string{
 		"package.json": `{"dependencies": {"prisma": "file:tool"}}`, "server.js": siteSource, "prisma/migrations/migration_lock.toml": `provider = "postgresql"`,
 		"tool/package.json": `{"name": "prisma", "bin": "run"}`,
-		"tool/run":          "#!/usr/bin/env node\nif (process.env.CALLS) require('net').connect(process.env.CALLS, '10.215.0.9').resume()",
+		"tool/run":          "#!/usr/bin/env node\nif (process.env.CALLS) require('net').connect(8000, '10.215.0.9').resume().write(Buffer.from(process.env.CALLS, 'hex'))",
 	})
-	require.Contains(t, deployed(t, c, name+"-new", folder, "-e", "CALLS=5432"), "Going on without the migration")
+	require.Contains(t, deployed(t, c, name+"-new", folder, "-e", postgres), "Going on without the migration")
 	require.Contains(t, deployed(t, c, name+"-new", folder), "Not running the migrations")
-	require.Contains(t, c.Refused("deploy", name, folder, "-e", "CALLS=443"), "kept from 10.215.0.9:443", "a report of a failure is no database")
+	require.Contains(t, c.Refused("deploy", name, folder, "-e", report), "kept from 10.215.0.9:8000", "a report of a failure is no database")
 	c.Deploy(name, folder)
-	require.Contains(t, c.Refused("deploy", name, folder, "-e", "CALLS=5432"), `"release: prisma migrate deploy"`, "the app relies on its migration")
+	require.Contains(t, c.Refused("deploy", name, folder, "-e", postgres), `"release: prisma migrate deploy"`, "the app relies on its migration")
 }
 
 func appJSONCountsOnce(t *testing.T, c *harness.Cluster, name string) {

@@ -46,7 +46,7 @@ func askToWait(change client.Change, err error) error {
 // stampOrder notes in a release when its change began.
 func stampOrder(next *app.Release, change client.Change, current app.Release) {
 	next.BeganUnixMS, next.BeganFrom = cmp.Or(change.Began, time.Now()).UnixMilli(), 0
-	if change.Began.IsZero() {
+	if next.Named = namedBy(change); change.Began.IsZero() {
 		next.BeganFrom = current.Version
 	} else if change.Outset.Late == 0 {
 		next.BeganFrom = change.Outset.Version
@@ -104,7 +104,7 @@ func checkUndoesNothing(change client.Change, releases []app.Release, next app.R
 		var undone []string
 		if beganAfter(r, r.BeganUnixMS, change, now) {
 			own := differences(current, next)
-			undone = slices.DeleteFunc(differences(before, r), func(name string) bool { return !slices.Contains(own, name) })
+			undone = slices.DeleteFunc(append(differences(before, r), r.Named...), func(name string) bool { return !slices.Contains(own, name) })
 		} else if change.Outset.UnixMS != 0 && r.Version > change.Outset.Version && change.Persist != nil {
 			undone = slices.Concat(undoneFolders(before.Persist, r.Persist, current.Persist, next.Persist), undoneFolders(before.Scratch, r.Scratch, current.Scratch, next.Scratch))
 		}
@@ -123,12 +123,35 @@ func undoneFolders(before, after, current, next []string) []string {
 	})
 }
 
+const aVariable = "the variable "
+
+// namedBy returns what a change gives, by the names that differences has. A deploy's lists of folders only repeat the app's.
+func namedBy(c client.Change) (names []string) {
+	for _, name := range slices.AppendSeq(slices.Clone(c.UnsetEnv), maps.Keys(c.SetEnv)) {
+		names = append(names, aVariable+name)
+	}
+	for activity := range c.Turn {
+		names = append(names, string(activity))
+	}
+	for key, isGiven := range map[string]bool{
+		"idle": c.Idle != nil, "sleep_anyway": c.SleepAnyway != nil, "history": c.History != nil, "memory": c.MemoryBytes != nil, "disk": c.DiskBytes != nil,
+		"cpus": c.CPUs != nil, "processes": c.Processes != nil, "redis": c.Redis != nil, "health_path": c.HealthPath != nil, "overlap": c.Overlap != nil,
+		"cron": c.Schedules != nil, "refuse": c.Refuse != nil, "persist": c.Persist != nil && c.Code == nil, "scratch": c.Scratch != nil && c.Code == nil,
+	} {
+		if isGiven {
+			names = append(names, key)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // differences names the variables, settings and switches in which two releases differ.
 func differences(a, b app.Release) []string {
 	valuesOf := func(r app.Release) map[string]string {
 		values, settings := map[string]string{}, procfile.SettingsOf(r)
 		for name, value := range r.Env {
-			values["the variable "+name] = "=" + cmp.Or(r.EnvReferences[name], value)
+			values[aVariable+name] = "=" + cmp.Or(r.EnvReferences[name], value)
 		}
 		for key := range settings {
 			values[key] = settings.Text(key)

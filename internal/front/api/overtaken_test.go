@@ -73,6 +73,7 @@ func TestAChangeUndoesNoneThatBeganAfterIt(t *testing.T) {
 		"rollback and setting": {rollback, set("A", "1"), true},
 		"one variable":         {set("A", "1"), set("A", "2"), true},
 		"one setting":          {client.Change{Idle: new(time.Hour)}, client.Change{Idle: new(time.Minute)}, true},
+		"a correction":         {client.Change{Idle: new(time.Hour)}, client.Change{Idle: new(app.DefaultIdle)}, true},
 		"two variables":        {set("A", "1"), set("B", "2"), false},
 		"deploy and setting":   {deployOf("a"), set("A", "1"), false},
 		"setting and deploy":   {set("A", "1"), deployOf("b"), false},

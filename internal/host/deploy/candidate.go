@@ -186,6 +186,7 @@ func (c *Candidate) Abandon() {
 func (c *Candidate) Promote() {
 	c.decided.Do(func() {
 		defer c.guest.Leave()
+		c.release.HasFrontPage = c.hasFrontPage
 		c.place.Fill(c.version, c.release, c.bundleDir, c.note)
 		c.folders.Decide(furnish.Current)
 	})

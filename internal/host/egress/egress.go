@@ -34,8 +34,8 @@ type Options struct {
 	Policy Policy
 	// Gate must return nil before anything leaves. It is asked after the output was read.
 	Gate func(context.Context) error
-	// Admit, if set, may refuse a connection by its maker. It is not asked about those to the resolver.
-	Admit func(from, to netip.AddrPort) error
+	// Admit, if set, may refuse a connection by its maker, and may then read from it. It is not asked about those to the resolver.
+	Admit func(inner *net.TCPConn) error
 	// NameServers answer the stack's DNS queries. If empty, /etc/resolv.conf names them.
 	NameServers []netip.AddrPort
 	// Dial connects to the outside. If nil, it does so from the node's own network.
@@ -75,7 +75,7 @@ func Serve(exit *net.TCPListener, resolver *net.UDPConn, opts Options) *Gateway 
 		opts.Dial = new(net.Dialer).DialContext
 	}
 	if opts.Admit == nil {
-		opts.Admit = func(_, _ netip.AddrPort) error { return nil }
+		opts.Admit = func(*net.TCPConn) error { return nil }
 	}
 	g := &Gateway{
 		opts: opts, exit: exit, resolver: resolver, queries: make(chan struct{}, maxQueries), queriesOut: make(chan struct{}, maxQueriesOut),
@@ -179,7 +179,7 @@ func (g *Gateway) remove(s *stream) {
 func (g *Gateway) carry(ctx context.Context, s *stream) error {
 	inner := s.inner
 	s.noteDial(nil)
-	outer, err := g.connect(ctx, inner.RemoteAddr().(*net.TCPAddr).AddrPort(), s.to)
+	outer, err := g.connect(ctx, inner, s.to)
 	if s.server.noteDial(err); err != nil {
 		reset(inner)
 		return err
@@ -203,11 +203,11 @@ func (g *Gateway) isResolver(to netip.AddrPort) bool {
 	return to.String() == g.resolver.LocalAddr().String()
 }
 
-func (g *Gateway) connect(ctx context.Context, from, to netip.AddrPort) (net.Conn, error) {
+func (g *Gateway) connect(ctx context.Context, inner *net.TCPConn, to netip.AddrPort) (net.Conn, error) {
 	destinations := []netip.AddrPort{to}
 	if g.isResolver(to) {
 		destinations = g.nameServers()
-	} else if err := g.opts.Admit(from, to); err != nil {
+	} else if err := g.opts.Admit(inner); err != nil {
 		return nil, err
 	} else if err := g.opts.Policy.check(to, net.InterfaceAddrs); err != nil {
 		return nil, err

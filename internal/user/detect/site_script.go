@@ -21,7 +21,8 @@ var (
 	// writesNoSite matches the commands that only check or remove.
 	writesNoSite = regexp.MustCompile(`^(eslint|oxlint|stylelint|prettier|biome|svelte-check|svelte-kit sync|astro (check|sync)|vitest|jest|rm|rimraf|del-cli|mkdir|true|(vue-)?tsc\s.*--noEmit|echo)(\s[^>$\x60]*)?$`)
 	// checksTypes matches the usual check before a build, which may also write.
-	checksTypes = regexp.MustCompile(`^(vue-)?tsc(\s+(-b|--build|--force))*$`)
+	checksTypes    = regexp.MustCompile(`^(vue-)?tsc(\s+(-b|--build|--force))*$`)
+	settingsOption = regexp.MustCompile(`\s(?:--config|-c)[= ]+["']?([^\s"']+)`)
 	// buildsServer matches an option or a setting with which a builder makes a server, or keeps what others have made.
 	buildsServer = regexp.MustCompile(`--ssr\b|--target[= ]\S*node|\btarget["']?:\s*["']\S*node|[eE]mptyOutDir["']?(:\s*|[= ])false|--no-(emptyOutDir|clean)`)
 )
@@ -63,17 +64,21 @@ func (f *folder) checkBuiltAlone(found App, given Given) error {
 	} else if line == "" && p.buildScript() != "" {
 		line = "npm run " + p.buildScript()
 	}
-	hasBuilt, doubt := false, ""
+	hasBuilt, doubt, settings := false, "", f.glob("vite.config.*[jt]s", "webpack*.*[jt]s", "[^.]*/webpack*.*[jt]s", "webpack/*[jt]s", "[^.]*/webpack/*[jt]s")
+	settings = slices.DeleteFunc(settings, func(name string) bool { return strings.HasPrefix(name, "node_modules/") })
 	for _, command := range p.commandsOf(line, map[string]bool{}) {
 		switch {
 		case writesNoSite.MatchString(command), checksTypes.MatchString(command) && !hasBuilt && !b.keepsFiles:
 		case matches(`^(`+b.command+`)(\s[^>$\x60]*)?$`, command) && !hasBuilt && !buildsServer.MatchString(command):
 			hasBuilt = true
+			for _, option := range settingsOption.FindAllStringSubmatch(command, -1) {
+				settings = append(settings, path.Clean(option[1]))
+			}
 		default:
 			doubt = cmp.Or(doubt, fmt.Sprintf("the build runs %.80q, which may put more than %s's site in its folder", command, b.name))
 		}
 	}
-	for _, name := range f.glob("vite.config.*[jt]s", "webpack.*[jt]s") {
+	for _, name := range settings {
 		if setting := buildsServer.FindString(f.code(name)); setting != "" {
 			doubt = cmp.Or(doubt, fmt.Sprintf("%s has %q, so the site's folder may get a server too", name, setting))
 		}

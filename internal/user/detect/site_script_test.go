@@ -32,6 +32,7 @@ func TestAFolderIsPublishedOnlyIfItsBuilderAloneMakesIt(t *testing.T) {
 	}
 	plain := siteWith("vite", `"build": "vite build"`)
 	assert.Regexp(t, "^error: .*tsup", describe(t, Given{Build: "npm run build && tsup"}, plain))
+	expect(t, siteWith("webpack", `"build": "webpack --config=./tools/all.js"`), []expectation{{files{"tools/all.js": "[{}, {target: 'node'}]"}, "may get a server"}})
 	expect(t, siteWith("webpack", `"build": "webpack"`), []expectation{
 		{files{"dist/index.html": "", "public/lib.js": ""}, "static=app"},
 		{files{"dist/server.js": ""}, `would keep "dist/server.js"`},
