@@ -3,6 +3,8 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -114,6 +116,10 @@ func TestARecoveryThatOvertakesRepairLosesNothing(t *testing.T) {
 	require.False(t, group.SalvagedBetween(0, members.Index))
 }
 
+func (n *node) resizeDisk(size string) {
+	require.NoError(n.t, unix.Mount("", n.cfg.Dir, "", unix.MS_REMOUNT, "size="+size))
+}
+
 // fillingStacks is a disk on which, once it is full, the logs of stacks have no slack left.
 type fillingStacks struct {
 	disk.OS
@@ -146,8 +152,7 @@ func TestADemotedVoterStandsInForADiskThatHasFilled(t *testing.T) {
 	full, isFull := nodes[1], new(atomic.Bool)
 	full.useSmallDisk()
 	full.cfg.FS = fillingStacks{isFull: isFull}
-	resize := func(size string) { require.NoError(t, unix.Mount("", full.cfg.Dir, "", unix.MS_REMOUNT, "size="+size)) }
-	resize("1g")
+	full.resizeDisk("1g")
 	start(nodes...)
 	a := deployOn("shop", nodes...)
 	requireOnly(nodes, a)
@@ -156,10 +161,67 @@ func TestADemotedVoterStandsInForADiskThatHasFilled(t *testing.T) {
 	nodes[0].awaitLearner(id, absent)
 	nodes[0].write(a.ID, "on two disks")
 
-	resize("64m")
+	full.resizeDisk("64m")
 	full.fillDisk()
 	isFull.Store(true)
 	eventually(t, func(c *assert.CollectT) { require.Equal(c, seats.Failed, nodes[0].Seats(full.id()).Disk) })
 	start(nodes[2])
 	nodes[2].requireHas(a.ID, "on two disks")
+}
+
+// unfitting is a machine whose disk has no room for a copy.
+type unfitting struct{ group.Machine }
+
+func (unfitting) Restore(uint64, io.Reader) error { return unix.ENOSPC }
+
+func TestAnHeirWhoseCopyDoesNotFitIsOutlivedInTurn(t *testing.T) {
+	nodes := newNodes(t, 4)
+	demoteSoon(nodes)
+	pinReplicas(nodes)
+	nodes[2].cfg.OpenMachine = func(id app.ID, dir string) (group.Machine, error) {
+		m, err := openTape(id, dir)
+		return unfitting{m}, err
+	}
+	start(nodes...)
+	a := deployOn("shop", nodes[:3]...)
+	requireOnly(nodes, a)
+	removed, absent := nodes[1].id(), nodes[2].id()
+	nodes[2].stop()
+	nodes[0].awaitLearner(directory.GroupID(a.ID), absent)
+	nodes[0].write(a.ID, "on two disks")
+	nodes[1].stop()
+	start(nodes[2])
+	require.NoError(t, nodes[0].Members.Remove(removed))
+	nodes[3].requireHas(a.ID, "on two disks")
+}
+
+func TestAFullDiskIsNotOutlivedWithAnHeirThatHasNoRoom(t *testing.T) {
+	nodes := newNodes(t, 3)
+	demoteSoon(nodes)
+	full, heir, isFull := nodes[1], nodes[2], new(atomic.Bool)
+	full.useSmallDisk()
+	heir.useSmallDisk()
+	full.cfg.FS = fillingStacks{isFull: isFull}
+	full.resizeDisk("1g")
+	heir.resizeDisk("1g")
+	start(nodes...)
+	a := deployOn("shop", nodes...)
+	requireOnly(nodes, a)
+	absent, id := heir.id(), directory.GroupID(a.ID)
+	heir.stop()
+	nodes[0].awaitLearner(id, absent)
+
+	heir.resizeDisk("150m")
+	full.resizeDisk("64m")
+	full.fillDisk()
+	isFull.Store(true)
+	start(heir)
+	eventually(t, func(c *assert.CollectT) {
+		require.Equal(c, []seats.Disk{seats.Failed, seats.Behind}, []seats.Disk{nodes[0].Seats(full.id()).Disk, nodes[0].Seats(absent).Disk})
+	})
+	tick := nodes[0].Repair.Tick
+	require.Never(t, func() bool {
+		members, _ := nodes[0].Groups.Members(id)
+		return !slices.Contains(members.Voters, full.id())
+	}, 30*tick, tick)
 }

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,12 +12,13 @@ import (
 	"tidewell/internal/failpoint"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
+	"tidewell/internal/store/room"
 )
 
 // A pair needs both of its voters, where three would have done without either. So when one of the two is removed,
 // has a disk that takes no writes, or loses its log in a change of members, the other goes on with the third. Nothing is lost.
 
-const outliveCall = "repair.outlive"
+const outliveCall, crampedCall = "repair.outlive", "repair.cramped"
 
 var errNoBurden = errors.New("no voter holds it up for good")
 
@@ -31,18 +31,47 @@ func (r *Repairer) burdenOf(id group.ID, members group.Members, lost ...peer.ID)
 	return burden
 }
 
-// heirOf returns the node that this one would go on with, or zero.
-func (r *Repairer) heirOf(members group.Members, burden peer.ID) peer.ID {
+// heirOf returns the node that this one would go on with, or zero. One that may have no room for
+// its copy is no better than a disk that is full, and follows only a node that is removed.
+func (r *Repairer) heirOf(id group.ID, members group.Members, burden peer.ID) peer.ID {
+	var dataBytes int64
+	if stack, isStack := directory.StackOf(id); isStack && r.DataBytes != nil {
+		dataBytes = r.DataBytes(stack)
+	}
+	lacksRoom := func(node peer.ID) bool {
+		free := r.Members.LoadOf(node).FreeBytes
+		return r.Seats(node).Disk != seats.Roomy || free > 0 && room.IsShort(dataBytes, free)
+	}
 	heir, isOpen := r.Seats.Heir(members, r.self, burden)
-	if !isOpen && (heir == 0 || r.Seats(heir).Disk == seats.Roomy) {
+	if !isOpen && (heir == 0 || !lacksRoom(heir)) {
 		return heir
 	}
 	self := []member.Node{r.Members.Self()}
-	candidates := slices.DeleteFunc(possiblePartners(self, r.Members.Neighbours()), func(n member.Node) bool {
-		return n.ID == burden || r.Seats(n.ID).Disk != seats.Roomy
-	})
-	fresh, _ := recruit(self, self, candidates)
-	return cmp.Or(fresh.ID, heir)
+	candidates := slices.DeleteFunc(r.Members.Neighbours(), func(n member.Neighbour) bool { return n.ID == burden || lacksRoom(n.ID) })
+	fresh, ok := recruit(self, self, possiblePartners(self, candidates))
+	if !ok && r.Members.Removed(burden) {
+		return heir
+	}
+	return fresh.ID
+}
+
+// crampedPartner returns the other of a stack's pair, if that has found no room to catch up. Its disk need not be full: it gives back what it has fetched.
+func (r *Repairer) crampedPartner(ctx context.Context, id group.ID, members group.Members) peer.ID {
+	pair := seats.Pair(members)
+	if _, isStack := directory.StackOf(id); !isStack || !slices.Contains(pair, r.self) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, leadTimeout)
+	defer cancel()
+	partner := pair[1-slices.Index(pair, r.self)]
+	if is, _ := peer.Call[bool](ctx, r.Members.Peers, partner, crampedCall, id); is { // one that is silent is waited for
+		return partner
+	}
+	return 0
+}
+
+func (r *Repairer) serveCramped(_ context.Context, _ peer.ID, id group.ID) (bool, error) {
+	return r.Groups.IsCramped(id), nil
 }
 
 // holdUp is what may keep a pair from committing.
@@ -66,10 +95,10 @@ func (s *survey) planOutliving(id group.ID, n *note, members group.Members) job 
 	s.unsettled = s.unsettled || burden != 0 || len(members.Outgoing) > 0
 	var isDue bool
 	switch waited := time.Since(n.heldUpSince); {
-	case burden == 0: // only asking shows a lost log
-		isDue = len(members.Outgoing) > 0 && waited > s.ticks(seekTicks)
+	case burden == 0: // only asking shows a lost log, or a copy that does not fit
+		isDue = (len(members.Outgoing) > 0 || n.failures > 0) && waited > s.ticks(seekTicks)
 	case burden != s.self: // a disk may be full for just a moment
-		isDue = (s.Members.Removed(burden) || waited > s.ticks(quietTicks)) && s.heirOf(members, burden) != 0
+		isDue = (s.Members.Removed(burden) || waited > s.ticks(quietTicks)) && s.heirOf(id, members, burden) != 0
 	}
 	if isDue {
 		return job{why: "go on without a voter", members: members, outlive: true}
@@ -88,7 +117,10 @@ func (r *Repairer) outlive(ctx context.Context, id group.ID) error {
 	}
 	members := group.MembersOf(standing.Members)
 	burden := r.burdenOf(id, members, standing.Lost...)
-	heir := r.heirOf(members, burden)
+	if burden == 0 {
+		burden = r.crampedPartner(ctx, id, members)
+	}
+	heir := r.heirOf(id, members, burden)
 	if burden == 0 || burden == r.self || heir == 0 || !standing.Whole {
 		return errNoBurden
 	}
@@ -111,6 +143,9 @@ func (r *Repairer) outlive(ctx context.Context, id group.ID) error {
 	}
 	r.Logger.Info("went on without a voter, with every write", "group", id, "without", r.nameOf(burden), "with", r.nameOf(heir))
 	failpoint.Hit("repair.outlived")
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go r.stopWithoutRoom(ctx, id, heir, stop)
 	_, err = r.resume(ctx, id, heir)
 	return err
 }

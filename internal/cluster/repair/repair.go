@@ -207,6 +207,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, heldCall, r.serveHeld)
 	peer.Handle(opts.Members.Peers, salvageCall, r.serveSalvage)
 	peer.Handle(opts.Members.Peers, outliveCall, r.serveOutlive)
+	peer.Handle(opts.Members.Peers, crampedCall, r.serveCramped)
 	peer.Handle(opts.Members.Peers, refoundCall, r.serveRefound)
 	peer.Handle(opts.Members.Peers, makersCall, r.serveMakers)
 	peer.Handle(opts.Members.Peers, forsakeCall, r.serveForsake)
@@ -310,7 +311,10 @@ func (r *Repairer) finish(o outcome) {
 		return
 	}
 	if o.job.outlive {
-		n.heldUpSince = time.Now()
+		if n.heldUpSince = time.Now(); errors.Is(o.err, errNoBurden) {
+			n.notBefore = time.Now().Add(r.Tick)
+			return
+		}
 	}
 	if o.job.askMovers {
 		if n.askedMovers = time.Now(); o.err == nil {

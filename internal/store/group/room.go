@@ -99,6 +99,17 @@ func (h *Host) Cramps(id ID) int {
 	return s.cramps
 }
 
+// IsCramped reports whether a replica's last fetch has run out of room.
+func (h *Host) IsCramped(id ID) bool {
+	s := h.find(id)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cramped
+}
+
 // IsOutgrown reports whether a replica has no data, and has found no room for a copy.
 func (h *Host) IsOutgrown(id ID) bool {
 	s := h.find(id)
