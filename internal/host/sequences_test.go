@@ -11,6 +11,7 @@ import (
 
 // Each of these gives a sequence a new file, and draws from it in the same transaction.
 const newSequenceFiles = `
+	CREATE SEQUENCE settled; SELECT nextval('settled'); CHECKPOINT;
 	CREATE TABLE widened (id serial); CREATE TABLE emptied (id serial); CREATE TABLE numbered (n int); INSERT INTO numbered VALUES (0);
 	BEGIN; CREATE TABLE seeded (id serial); INSERT INTO seeded DEFAULT VALUES; COMMIT;
 	BEGIN; ALTER SEQUENCE widened_id_seq AS bigint; INSERT INTO widened DEFAULT VALUES; COMMIT;
@@ -35,14 +36,14 @@ func TestARecoveryHandsOutNoNumberTwice(t *testing.T) {
 			}
 			const tables = `FROM unnest('{seeded,widened,emptied,numbered,falling}'::text[]) t`
 			const insertTen = `SELECT format('INSERT INTO %I DEFAULT VALUES', t) ` + tables + `, generate_series(1, 10) \gexec`
-			psql(newSequenceFiles + insertTen)
+			psql(newSequenceFiles + insertTen + "\n" + `DO $$ BEGIN FOR n IN 1..1000 LOOP EXECUTE 'CREATE SEQUENCE newer' || n; END LOOP; END $$`)
 			require.Equal(t, settings != "", psql("SHOW wal_level") == "minimal")
 			require.NoError(t, os.WriteFile(file, usual, 0o600))
 
 			s.restart()
 			psql(insertTen)
 			require.Equal(t, "21\n21\n21\n21\n21", psql(`SELECT format('SELECT count(DISTINCT id) FROM %I', t) `+tables+` \gexec`))
-			require.Equal(t, "1|replica", psql("SELECT nextval('unused'), current_setting('wal_level')"))
+			require.Equal(t, "1|2|replica", psql("SELECT nextval('unused'), nextval('settled'), current_setting('wal_level')"))
 		})
 	}
 }

@@ -44,6 +44,9 @@ It also bounds what an earlier release's recovery had lost, so a point from afte
 
 The boot sees `minimal` and an unclean stop in the control file, notes that in a file, and recovers in single-user mode, before anything can connect. The note outlasts a crash in between. A second run finds the counts at zero.
 
-A sequence that was checkpointed and not used since has a count too, and skips up to 32 values that it need not. The page's LSN would tell those apart, but PostgreSQL promises no gapless numbers through a crash, and the simple rule is what mends earlier damage.
+A sequence that was checkpointed and not used since has a count too, and skips up to 32 values that it need not. PostgreSQL promises no gapless numbers through a crash, and that is what mends earlier damage.
+
+The first version did this for every sequence. A tester, a model, showed that 20,000 of them then took 17 s to recover. The guess that their syncs were to blame was wrong: with the volume committed five times a second beside it, it took 19 s.
+Now `pg_waldump` lists the files whose page the WAL has whole, which are all that this recovery can take back. Of the others only the 1,000 newest are moved. If it lists not even the checkpoint, all are.
 
 To try it, a node of `3674944e` made such a table and a point, and was upgraded. A fork of that point, and a crash of the woken old server, both went on at 34.

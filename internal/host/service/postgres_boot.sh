@@ -55,6 +55,7 @@ add_schema_check() {
 }
 
 # With wal_level=minimal a sequence may have handed out log_cnt more numbers than a recovery brings back.
+# That is one whose page the WAL has whole. The newest others may have lost numbers in an earlier release's recovery.
 # This reads no table, so none of the app's code runs as the superuser. Each commit frees a lock.
 skip_unlogged_numbers() {
 	single "$@" -j app <<-'SQL'
@@ -62,14 +63,24 @@ skip_unlogged_numbers() {
 
 		SET synchronous_commit = off;
 
-		DO $$ DECLARE s record;
+		DO $$ DECLARE s record; logged text := pg_read_file('skip_unlogged_numbers');
 		BEGIN
-			FOR s IN SELECT seqrelid::regclass AS name, seqincrement FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence = 'p' LOOP
+			FOR s IN SELECT * FROM (
+				SELECT seqrelid::regclass AS name, seqincrement, relfilenode, rank() OVER (ORDER BY relfilenode DESC) AS age
+				FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence = 'p') sequences
+				WHERE age <= 1000 OR logged ~ 'unknown' OR relfilenode::text IN (SELECT string_to_table(logged, E'\n'))
+			LOOP
 				EXECUTE format('SELECT setval($1, (last_value + log_cnt * $2)::int8) FROM %s WHERE log_cnt > 0', s.name) USING s.name, s.seqincrement::numeric;
 				COMMIT;
 			END LOOP;
 		END $$;
 	SQL
+}
+
+# Prints the numbers of the files whose first pages the WAL has whole since a position. pg_waldump always ends with an error, at the log's end.
+list_logged_files() {
+	pg_waldump --path="$CLUSTER/pg_wal" --start="$1" --rmgr=XLOG 2>/dev/null | grep -oE 'CHECKPOINT|/[0-9]+ blk 0\b' | sort -u |
+		sed 's|/||; s| blk 0||' | { files=$(cat) && case $files in *CHECKPOINT*) echo "$files" ;; *) echo unknown ;; esac; }
 }
 
 make_cluster() {
@@ -147,8 +158,8 @@ rm -f "$CLUSTER/postmaster.pid"
 # The recovery overwrites the control file, so another remembers that this is due.
 control=$(LC_ALL=C pg_controldata "$CLUSTER")
 if echo "$control" | grep -q '^wal_level.* minimal$' && ! echo "$control" | grep -q 'state: *shut down$'; then
-	touch "$CLUSTER/skip_unlogged_numbers"
-	sync .
+	list_logged_files "$(echo "$control" | sed -n 's/.*REDO location: *//p')" >>"$CLUSTER/skip_unlogged_numbers"
+	sync "$CLUSTER/skip_unlogged_numbers" "$CLUSTER"
 fi
 if [ -e "$CLUSTER/skip_unlogged_numbers" ]; then
 	skip_unlogged_numbers "$CLUSTER" "$@"
