@@ -272,6 +272,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | open |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | open |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
+| [restore-reorders-inherited-columns](bugs/open/restore-reorders-inherited-columns.md) | B | A restore puts a child table's inherited columns first, if its parent has gained one since the child was made. | partly fixed |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
@@ -310,7 +311,6 @@ A closed one needed no fix, or has none and is a stated limit.
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
 | [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
-| [short-home-keeps-app](bugs/open/short-home-keeps-app.md) | C | An app can stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node. | partly fixed |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself. | partly fixed |
@@ -328,6 +328,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | C | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
+| [writers-have-no-hard-bound](bugs/open/writers-have-no-hard-bound.md) | C | Beside many apps that write flat out, a node takes more than its 450 MB. | partly fixed |
 | [zone-crash-meets-move](bugs/open/zone-crash-meets-move.md) | C | A zone that crashes while a replica moves within it takes the app's quorum. | open |
 
 ### Fixed
@@ -576,6 +577,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [celery-beat-unseen](bugs/fixed/celery-beat-unseen.md) | B | An app slept through the tasks of a beat that a script had started. | fixed |
 | [cgo-keeps-old-code](bugs/fixed/cgo-keeps-old-code.md) | B | A Go redeploy kept the old C code of a cgo package's subfolder. | fixed |
 | [changed-file-gets-old-time](bugs/fixed/changed-file-gets-old-time.md) | B | A reverted file was older than the one that it replaced, and a copied package was dated 2000. | fixed |
+| [changed-switch-is-dropped](bugs/fixed/changed-switch-is-dropped.md) | B | A switch that was changed in `.env` kept its old value, with no word. | fixed |
 | [client-cache-outlives-expiry](bugs/fixed/client-cache-outlives-expiry.md) | B | After a wake, a Redis client's own cache served keys that had expired in the sleep. | fixed |
 | [close-hides-failed-answer](bugs/fixed/close-hides-failed-answer.md) | B | After a small `POST`, an answer that Jetty broke off reached the client as a whole one. | fixed |
 | [command-reverts-persisted-files](bugs/fixed/command-reverts-persisted-files.md) | B | A command during a deploy put the old release's files back. | fixed |
@@ -598,6 +600,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dotenv-overrules-mode-files](bugs/fixed/dotenv-overrules-mode-files.md) | B | A value of `.env` still overruled the files that a build prefers. | fixed |
 | [dotenv-overrules-production](bugs/fixed/dotenv-overrules-production.md) | B | A developer's `.env` overruled `.env.production` in a build. | fixed |
 | [dotted-variable-dropped](bugs/fixed/dotted-variable-dropped.md) | B | A variable with a dot in its name was dropped in silence by the shell that starts the app. | fixed |
+| [draft-doubles-forks](bugs/fixed/draft-doubles-forks.md) | B | A move stored a worker's pages twice, and stopped the app as being over its limit. | fixed |
 | [draft-uses-up-grace](bugs/fixed/draft-uses-up-grace.md) | B | A draft, or its copy, used up the time of an orderly stop that would have fitted without it. | fixed |
 | [drain-lacks-account](bugs/fixed/drain-lacks-account.md) | B | The log drain gave two accounts' lines under one name. | fixed |
 | [drain-loses-cron-command](bugs/fixed/drain-loses-cron-command.md) | B | A cron line's command that fell due in a drain was claimed, and never ran. | fixed |
@@ -611,6 +614,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [expired-values-served](bugs/fixed/expired-values-served.md) | B | Links, tokens and cached values that expire during a sleep are still served after it. | fixed |
 | [failed-deploy-replaces-files](bugs/fixed/failed-deploy-replaces-files.md) | B | A failed deploy left its files in a persisted folder. | fixed |
 | [failed-hand-over-boots](bugs/fixed/failed-hand-over-boots.md) | B | A drain beside the restart of the new replica cost an app its memory and its volatile cache. | fixed |
+| [failed-migration-goes-live](bugs/fixed/failed-migration-goes-live.md) | B | A new app went live although its migration had failed on its own database. | fixed |
 | [failed-restart-looks-healthy](bugs/fixed/failed-restart-looks-healthy.md) | B | An app that could not start was shown as well, once a restart of it had failed too. | fixed |
 | [failed-rewind-keeps-cache](bugs/fixed/failed-rewind-keeps-cache.md) | B | A rewind to the point that a failed rewind had left brought old jobs back, unannounced. | fixed |
 | [fast-clock-repeats-schedule](bugs/fixed/fast-clock-repeats-schedule.md) | B | One fast clock had schedules called twice. | fixed |
@@ -649,6 +653,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lost-shard-splits-archive](bugs/fixed/lost-shard-splits-archive.md) | B | The loss of one shard split the archive in two. | fixed |
 | [mark-lacks-async-commits](bugs/fixed/mark-lacks-async-commits.md) | B | A mark lacked rows that were confirmed with `synchronous_commit=off`. | fixed |
 | [memory-kill-takes-one-process](bugs/fixed/memory-kill-takes-one-process.md) | B | The memory limit killed one process in silence, and a later exit got the blame. | fixed |
+| [memory-storm-stalls-nodes](bugs/fixed/memory-storm-stalls-nodes.md) | B | A storm that needed more memory than there was stalled whole nodes. | fixed |
 | [nameless-app-gets-no-fork](bugs/fixed/nameless-app-gets-no-fork.md) | B | A removed node that returned while an app lacked its name did not report the writes that only it had. | fixed |
 | [namesake-stands-in](bugs/fixed/namesake-stands-in.md) | B | A restore gave back an earlier app of the same name, in place of a damaged one | fixed |
 | [next-build-reads-old-data](bugs/fixed/next-build-reads-old-data.md) | B | A Next.js redeploy made its pages from the data of an earlier build. | fixed |
@@ -656,6 +661,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [next-page-goes-back-elsewhere](bugs/fixed/next-page-goes-back-elsewhere.md) | B | A page that Next.js had refreshed went back at a restart, if its build was not in `.next`. | fixed |
 | [no-start-booted-after-crash](bugs/fixed/no-start-booted-after-crash.md) | B | A crash during an import booted a release that was deployed with `--no-start`. | fixed |
 | [node-cpu-time-runs-back](bugs/fixed/node-cpu-time-runs-back.md) | B | A Node app with `prom-client` crashed at the first scrape after a wake. | fixed |
+| [node-pins-freed-memory](bugs/fixed/node-pins-freed-memory.md) | B | A wake or a draft kept shared memory alive that the app had freed, and so got it killed within its limit. | fixed |
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [old-shard-undoes-destroy-in-archive](bugs/fixed/old-shard-undoes-destroy-in-archive.md) | B | After a shard was recovered from an old copy, the archive undid a `destroy`. | fixed |
@@ -702,6 +708,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [same-pid-doubles-jobs](bugs/fixed/same-pid-doubles-jobs.md) | B | A new version's worker ran the job that the old one was still finishing, since both had one host name and one pid. | fixed |
 | [schedule-redirect-counts](bugs/fixed/schedule-redirect-counts.md) | B | A scheduled call that was redirected, or had `#` in its path, counted as done without having run. | fixed |
 | [scripts-differ-from-a-clone](bugs/fixed/scripts-differ-from-a-clone.md) | B | A Node app's scripts lacked npm's variables, and the tools of a nested project. | fixed |
+| [second-rollback-returns-to-bad](bugs/fixed/second-rollback-returns-to-bad.md) | B | A second rollback brought the bad release back. | fixed |
 | [seventeenth-volume-is-dropped](bugs/fixed/seventeenth-volume-is-dropped.md) | B | An image's 17th `VOLUME` was dropped with no word. | fixed |
 | [shared-files-look-changed](bugs/fixed/shared-files-look-changed.md) | B | A deploy makes a running app's files look changed, and locks on a runtime's files cross apps. | fixed |
 | [shell-line-rewritten](bugs/fixed/shell-line-rewritten.md) | B | The `exec` that the platform puts before a plain command changed what some lines did. | fixed |
@@ -741,6 +748,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [upgrade-repeats-transaction-numbers](bugs/fixed/upgrade-repeats-transaction-numbers.md) | B | `db upgrade` began transaction numbers anew, so an outbox's reader could take new rows for old ones. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
+| [waiting-changes-swap](bugs/fixed/waiting-changes-swap.md) | B | A correction that set a variable to its present value lost to the mistake before it. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
 | [wake-resets-scratch-folder](bugs/fixed/wake-resets-scratch-folder.md) | B | A scratch folder lost its own mode and time at each wake. | fixed |
 | [wrapper-hides-mode](bugs/fixed/wrapper-hides-mode.md) | B | A site gets the values of `.env` in place of its mode's, if an unusual runner or a script's own variable passes that mode on. | fixed |
@@ -1035,6 +1043,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [short-cycle-writes-much](bugs/fixed/short-cycle-writes-much.md) | C | A monitor that wakes an app each minute costs its nodes' disks 2 to 4 TB of writes a year. | closed |
 | [short-disk-holds-archive-back](bugs/fixed/short-disk-holds-archive-back.md) | C | On a nearly full disk, an app's writes were archived only once it slept. | fixed |
 | [short-disk-stops-sweep](bugs/fixed/short-disk-stops-sweep.md) | C | A short disk stopped the sweep that would have freed it. | fixed |
+| [short-heir-strands-app](bugs/fixed/short-heir-strands-app.md) | C | A pair goes on without a full disk, with an heir that can never catch up, and stays down once that disk has room. | fixed |
+| [short-home-keeps-app](bugs/fixed/short-home-keeps-app.md) | C | An app could stay on a home that is short of disk, where its writes fail, for ten minutes after it last left that node. | fixed |
 | [shortage-kills-resumed-part](bugs/fixed/shortage-kills-resumed-part.md) | C | A node that was short of descriptors could kill a part that it had just woken. | fixed |
 | [shorter-history-frees-no-room](bugs/fixed/shorter-history-frees-no-room.md) | C | On a short disk, a shorter `--history` freed nothing for a day. | fixed |
 | [sidekiq-behind-proxy](bugs/fixed/sidekiq-behind-proxy.md) | C | A new job of a Sidekiq behind a proxy could be frozen with no wake. | fixed |

@@ -55,7 +55,7 @@ At `7ba06d74`, on sized tmpfs. No confirmed write or mark was lost, of 11,241 wr
 | Three seconds with 200 MiB free on a home cut a long request and a command | The hand-over is called off when room returns |
 | A replica that gave up its copy never moves | [Fixed later](../bugs/fixed/emptied-replica-never-moves.md) |
 | An app that has outgrown a follower is down while another node restarts | [Closed later](../bugs/fixed/outgrown-app-has-no-spare.md) |
-| A second shortage leaves an app on its short home | [Open](../bugs/open/short-home-keeps-app.md) |
+| A second shortage leaves an app on its short home | [Open](../bugs/fixed/short-home-keeps-app.md) |
 
 "Replica's data is damaged" is also logged when a copy is given up on purpose, which probably explains the lead above. Not tried: real file systems, lost unsynced writes, the archive, and partitions.
 
