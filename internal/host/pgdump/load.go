@@ -79,7 +79,7 @@ func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
 			}
 		}
 		if err != nil {
-			return l.finish(ctx)
+			return l.finish(ctx, script.major)
 		}
 		if err = l.run(ctx, statement, script); l.lacksSRID(err, statement) {
 			skipped := l.newSpool()
@@ -96,7 +96,7 @@ func (l *Loader) Load(ctx context.Context, dump io.Reader) error {
 	}
 }
 
-func (l *Loader) finish(ctx context.Context) error {
+func (l *Loader) finish(ctx context.Context, dumpedMajor string) error {
 	if l.inTransaction() {
 		return errors.New("the dump leaves a transaction open")
 	}
@@ -107,6 +107,9 @@ func (l *Loader) finish(ctx context.Context) error {
 		return err
 	}
 	if err := l.replaceChecks(ctx); err != nil {
+		return err
+	}
+	if err := l.noteOtherVersion(ctx, dumpedMajor); err != nil {
 		return err
 	}
 	for _, setting := range l.settings {

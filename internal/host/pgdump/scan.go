@@ -33,7 +33,8 @@ type scanner struct {
 	statement []byte
 	err       error
 
-	begun, ended int // dumps, by their comments; pg_dumpall nests them
+	begun, ended int    // dumps, by their comments; pg_dumpall nests them
+	major        string // of the dumped server, if a comment names it
 }
 
 // next returns a statement without the comments before it, or io.EOF at the end of a whole dump.
@@ -105,6 +106,8 @@ func (s *scanner) noteComment(comment []byte) {
 		s.ended++
 	} else if match != nil {
 		s.begun++
+	} else if match = dumpedFrom.FindSubmatch(comment); match != nil {
+		s.major = string(match[1])
 	}
 }
 

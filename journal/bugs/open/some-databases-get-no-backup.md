@@ -13,6 +13,7 @@ Status: partly fixed. Rank C.
 **Fixed: an index's path.** An index that lacks a name is built again with the other schemas on the path, but for any that shares a name with another. There the wrong one might be found, so the backup still fails. `ALTER FUNCTION ... SET search_path` cures that.
 
 **Left: the limit.** A superuser's login could be used by the app too. Lifting the limit lets in what the owner has shut out, and for good after a crash.
+A second look found no better way, and built none. A password would keep the app from a superuser's login, but the check of generated columns runs the app's functions, which could then take that role back. The [detour through `template1`](../fixed/database-runs-against-frozen-app.md) serves a flush, and cannot read another database's rows. A second server on a snapshot of the volume would work, at the cost of a copy and a recovery.
 
 **Cost.** The rows of such a dump pass through the node twice.
 
