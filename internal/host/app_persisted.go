@@ -81,9 +81,9 @@ func (f *persistedFolders) hasNoUsers() bool {
 	return len(versions)+len(commands) == 0
 }
 
-// veilPersisted keeps an image's other volumes out of its listings of /data, which it may serve or sweep. A command, which may be a backup, sees them.
+// veilPersisted keeps an image's other volumes out of its listings of /data, which it may serve or sweep. A backup runs without the image.
 func (p *process) veilPersisted() (recall func()) {
-	if p.imageRoot == "" || p.source != string(app.Web) || p.in.spec.Veil == nil {
+	if p.imageRoot == "" || p.in.spec.Veil == nil {
 		return func() {}
 	}
 	return p.in.spec.Veil(func(tid int) string {

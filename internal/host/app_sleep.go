@@ -88,6 +88,11 @@ func (a *appPart) afterWake(ctx context.Context, s *start, r *rebuild) {
 		a.bringUp()
 		return
 	}
+	if slices.Contains(s.called, app.Cache) {
+		if err := a.in.cache.announceExpiries(ctx); err != nil {
+			a.in.log.Printf("a client's own cache may still have keys that expired in the sleep: %v", err)
+		}
+	}
 	if a.hasAskedNothing(s, r.proc) {
 		return
 	}

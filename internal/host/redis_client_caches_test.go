@@ -2,19 +2,23 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestAClientIsToldToForgetItsCachedKeysAtASleep(t *testing.T) {
+func TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	require.NoError(t, s.redis("EVAL", "redis.call('SELECT', 15) return redis.call('SET', 'kept', 1)", 0).Err())
-	require.NoError(t, s.redis("SET", "session", "alice", "EX", 3600).Err())
-	s.eval(`globalThis.heard = ""; require("net").connect(6379, "127.0.0.1").on("data", (d) => heard += d).write("HELLO 3\r\nCLIENT TRACKING on\r\nGET session\r\n")`)
-	eventually(t, "the key is cached", func() bool { return s.eval(`heard.includes("alice")`) == "true" })
+	s.eval(`globalThis.heard = ""; globalThis.cache = require("net").connect(6379, "127.0.0.1").on("data", (d) => heard += d); cache.write("HELLO 3\r\nCLIENT TRACKING on\r\n")`)
+	// Redis seldom comes across one expired key among so many others.
+	require.NoError(t, s.redis("EVAL", "for i = 1, 100000 do redis.call('SET', i, 1, 'EX', 3600) end return 1", 0).Err())
+	require.NoError(t, s.redis("SET", "session", "alice", "EX", 4).Err())
+	expired := time.After(4 * time.Second)
+	s.eval(`cache.write("GET session\r\n")`)
+	eventually(t, "the key is read", func() bool { return s.eval(`/(alice|\n_)\r\n$/.test(heard)`) == "true" })
+	wasCached := s.eval(`heard.includes("alice")`)
 	s.sleep()
-	eventually(t, "the client is told", func() bool { return s.eval(`heard.endsWith("invalidate\r\n_\r\n")`) == "true" })
-	require.Equal(t, "alice", s.redis("GET", "session").Val())
-	require.Equal(t, "1", s.redis("EVAL", "redis.call('SELECT', 15) return redis.call('GET', 'kept')", 0).Val())
+	<-expired
+	require.Equal(t, wasCached, s.eval(`/invalidate\r\n\*1\r\n\$7\r\nsession/.test(heard)`))
 }

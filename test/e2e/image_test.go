@@ -98,6 +98,7 @@ func imageBringsItsOwnRoot(t *testing.T, c *harness.Cluster, app string) {
 	require.Equal(t, "image", reply.Wake())
 	require.Contains(t, reply.Body, "seeded")
 	require.Equal(t, "[/data/site]", c.Get(c.Nodes[2], app, "/data").Body, "its other volumes are not for it to serve or sweep")
+	require.Equal(t, "[/data/site]", c.Tidewell("run", app, "--", "/opt/bin/serve", "list"), "nor for a cron line")
 	kept, err := exec.Command("tar", "-xOf", filepath.Join(backUp(t, c, app), "data.tar"), "./.persisted/var/lib/site/page").Output()
 	require.NoError(t, err)
 	require.Equal(t, "stored", string(kept))

@@ -128,6 +128,7 @@ func TestABodyThatReadsAsARequestIsTheLastOnItsConnection(t *testing.T) {
 			strings.Repeat(" ", 5000) + "GET /cron\n" + forged:          true,
 			"{} the app reads this far:GET /cron HTTP/1.1\r\n" + forged: true,
 			"name=a&text=GET+/":                                         false,
+			"SELECT * FROM orders":                                      false,
 			"plain words":                                               false,
 		} {
 			for _, size := range []int{len(opening), 10_000, 100_000} {

@@ -203,6 +203,23 @@ func TestOneChangeRunsAtATime(t *testing.T) {
 	s.on(Became{Visit: 2, Kind: Change}, "2 enters")
 }
 
+func TestEventStreamsOnEverNewRoutesHoldOthersOnlyBriefly(t *testing.T) {
+	s := serving(t, Stream)
+	s.on(Ordered{ID: 9, Order: Order{Force: Insist, HandOver: true}}, "Clear")
+	s.finish(nil, "")
+	for i, room := range []string{"ann", "bob", "eve"} {
+		id := VisitID(2 + i)
+		s.on(Arrived{Visit: id, Route: "GET /events/" + room}, fmt.Sprint(id, " enters"))
+		s.on(Became{Visit: id, Kind: Events}, "")
+		if i == maxReprieves {
+			s.after(RequestGrace, "Save hurried")
+			return
+		}
+		s.after(RequestGrace, "")
+		s.after(briefHold, "")
+	}
+}
+
 func TestADrain(t *testing.T) {
 	s := serving(t, Stream)
 	s.on(Ordered{ID: 9, Order: Order{Force: Insist, HandOver: true}}, "Clear")

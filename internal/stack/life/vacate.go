@@ -127,7 +127,7 @@ func (l *Life) vacating() {
 			l.shutDoor(limits)
 		}
 	case locked:
-		if count[late] == 0 || l.reached(limits.graceEnd(e.since)) {
+		if l.visits.giveUpLasting(); count[late] == 0 || l.reached(limits.graceEnd(e.since)) {
 			l.save()
 		}
 	}

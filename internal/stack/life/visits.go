@@ -22,18 +22,21 @@ const (
 	Stream           // a request or tunnel that may never end by itself
 	Command          // a verb that may run beside others
 	Change           // a deploy or a restore
+	Events           // a request whose answer may end in a moment, or never
 )
 
 // kinds has all that sets one kind of visit apart from another.
 var kinds = [...]struct {
 	quiet     bool // it does not put the idle sleep off
 	endless   bool // if it comes during an eviction, that does not wait for it
+	lasting   bool // an eviction waits for it only while others are served
 	guest     bool // it has guestGrace, not RequestGrace, and only an order that insists ends it
 	exclusive bool // it excludes others of its kind
 }{
 	Request:     {},
 	HealthCheck: {quiet: true},
 	Stream:      {endless: true},
+	Events:      {lasting: true},
 	Command:     {guest: true},
 	Change:      {guest: true, exclusive: true},
 }
@@ -94,6 +97,15 @@ func (vs *visits) rankAll(from, to standing) {
 	for _, v := range vs.byID {
 		if v.standing == from {
 			vs.rank(v, to)
+		}
+	}
+}
+
+// giveUpLasting is for a door behind which everybody waits.
+func (vs *visits) giveUpLasting() {
+	for _, v := range vs.byID {
+		if v.standing == late && kinds[v.kind].lasting {
+			vs.rank(v, overdue)
 		}
 	}
 }

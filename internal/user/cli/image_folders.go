@@ -27,6 +27,9 @@ func fitFolders(ctx context.Context, api *client.Client, name string, image *oci
 		return err
 	}
 	image.Writable = folders.chosen
+	if program := image.ProgramInData(image.Argv); program != "" && slices.Contains(folders.chosen, app.DataDir) {
+		return fmt.Errorf("the image runs %s, but no release changes a file in /data once the app has written one, so later deploys would run old code: build the image with its code elsewhere", program)
+	}
 	isData := func(name string) bool { return inSandbox(image.WorkDir, name) == app.DataDir }
 	if image.HasCodeInData() && slices.Contains(folders.chosen, app.DataDir) && !slices.ContainsFunc(p.persist.named, isData) {
 		return fmt.Errorf("the image's working folder %s is in /data, where no release changes a file once the app has written one, so later deploys would run old code: "+

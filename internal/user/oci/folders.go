@@ -28,9 +28,24 @@ func (i *Image) Folder(name string) (string, error) {
 
 // HasCodeInData reports whether the working folder has files, and lies in /data but in no VOLUME. Docker gives each container those anew.
 func (i *Image) HasCodeInData() bool {
-	work := i.whole(".")
-	isVolume := func(name string) bool { return app.Within(work, path.Join("/", name)) }
-	return app.Within(work, app.DataDir) && i.files.holdsFile(work) && !slices.ContainsFunc(slices.Collect(maps.Keys(i.config.Volumes)), isVolume)
+	return i.isInDataAlone(i.whole(".")) && i.files.holdsFile(i.whole("."))
+}
+
+// ProgramInData returns a program or script that the command names, and that lies so. It returns "" if there is none.
+func (i *Image) ProgramInData(argv []string) string {
+	scripts := strings.Fields(".cjs .jar .js .mjs .php .pl .py .rb .ru .sh .ts")
+	for at, word := range strings.Fields(strings.Join(argv, " ")) {
+		name := i.whole(word)
+		if _, f := i.files.lookUp(name); f != nil && f.children == nil && i.isInDataAlone(name) && (at == 0 || slices.Contains(scripts, path.Ext(name))) {
+			return name
+		}
+	}
+	return ""
+}
+
+func (i *Image) isInDataAlone(name string) bool {
+	isVolume := func(volume string) bool { return app.Within(name, path.Join("/", volume)) }
+	return app.Within(name, app.DataDir) && !slices.ContainsFunc(slices.Collect(maps.Keys(i.config.Volumes)), isVolume)
 }
 
 func (i *Image) whole(name string) string {

@@ -68,3 +68,12 @@ func TestCodeInDataIsToldFromAVolumesFiles(t *testing.T) {
 		require.Equal(t, c.isCode, image.HasCodeInData(), c)
 	}
 }
+
+func TestAProgramInDataIsFoundByTheCommand(t *testing.T) {
+	image := imageOf(t, "data/app/s.js=code data/app/serve=code data/app.db=rows data/kept/a.js=code")
+	image.WorkDir, image.config.Volumes = "/data/app", map[string]struct{}{"/data/kept": {}}
+	require.NoError(t, image.Flatten())
+	for command, want := range map[string]string{"node s.js": "/data/app/s.js", "./serve": "/data/app/serve", "viewer /data/app.db": "", "node /data/kept/a.js": ""} {
+		require.Equal(t, want, image.ProgramInData([]string{command}), command)
+	}
+}

@@ -49,8 +49,9 @@ func (i *Image) needsHome(home string) bool {
 	}
 	work := i.whole(".")
 	for name, entry := range folder.children {
-		isCode := !strings.HasPrefix(name, ".") && (work == home || app.Within(work, path.Join(home, name)))
-		if !isCode && name != ".cache" && !slices.Contains(leftInHomes, name) && entry.holdsFile() {
+		// Without a dot, a file is such as an installer's log, and a folder may be the app's code.
+		isOther := !strings.HasPrefix(name, ".") && (entry.children == nil || work == home || app.Within(work, path.Join(home, name)))
+		if !isOther && name != ".cache" && !slices.Contains(leftInHomes, name) && entry.holdsFile() {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	litter    = "root/.bashrc=x root/.npm/log=x root/.cache/pip/a=x home/web/app/main=x "
+	litter    = "root/.bashrc=x root/anaconda-ks.cfg=x root/.npm/log=x root/.cache/pip/a=x home/web/app/main=x "
 	rootsLine = "etc/passwd=root:x:0:0::/root:/bin/sh "
 	websLine  = "etc/passwd=web:x:7:7::/home/web:/bin/sh "
 )

@@ -6,10 +6,12 @@ Status: fixed. Rank B.
 
 **Cause.** Redis tells a client of an expiry when it comes across the key, and works a backlog off in slices, over seconds.
 
-**Fix.** Before a freeze, if any client is tracking, the node flushes one of the 16 databases that is empty. Redis then tells every such client to forget all keys. To wait for the backlog after the wake would have cost each wake of every app a question to Redis.
+**Fix.** A sleep notes whether any client is tracking. If so, the wake holds requests while it has Redis scan each database that has expiries, which sends the usual notices. Other wakes only look for that note.
 
-**Cost.** One `INFO` at each sleep, and such an app's first reads after a wake go to Redis.
+**What failed.** We first flushed an empty database before the freeze, which has Redis tell such clients to forget all keys, and cost a wake nothing. A second tester, a model, crashed an app with it at every sleep: that notice has no keys, and a handler that has never seen a flush takes the first. A timer could also read keys again before the freeze.
 
-**Left.** A key that a timer reads in the moment between that and the freeze, and an app that uses all 16 databases.
+**Cost.** One `INFO` at each sleep. Such an app's wake reads all of Redis's keys, and holds requests for up to 2 s.
 
-**Test.** `TestAClientIsToldToForgetItsCachedKeysAtASleep`.
+**Left.** A cache with more keys than that time allows. The app's log says so.
+
+**Test.** `TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest`.

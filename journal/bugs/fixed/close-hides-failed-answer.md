@@ -8,4 +8,8 @@ Status: fixed. Rank B.
 
 **Fix.** Only a body that reads as a request gets that header, whatever its size. The rule for small ones guarded nothing more, since a sender could always pad a body past it. It had been [narrowed twice](unread-form-cuts-response.md) for cut answers before, and is now gone.
 
+A second tester, a model, showed the same with a posted `SELECT * FROM`, so `*` no longer counts as a target.
+
+**Left.** A body that begins with a word and a path, such as `see /help`, still gets the header.
+
 **Test.** `TestAnAppIsNotToldToCloseAfterAnOrdinaryBody`. `TestABodyThatReadsAsARequestIsTheLastOnItsConnection` now has short bodies too.

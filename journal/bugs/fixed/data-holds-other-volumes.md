@@ -6,8 +6,8 @@ Status: fixed. Rank A.
 
 **Cause.** Persisted folders are kept in `/data/.persisted`. The manual says so, but whoever made the image has not read it.
 
-**Fix.** Listings of `/data` leave that name out for an image's server and workers. It can still be opened by name, as the manual has promised.
+**Fix.** Listings of `/data` leave that name out for an image's programs. We first spared commands, and a second tester, a model, deleted a volume by a cron line's `find /data -delete`. It can still be opened by name, as the manual has promised.
 
-Commands see it, and so do apps that were deployed from a folder, since a job that copies `/data` elsewhere would otherwise lose those files without a word. A mount over the folder would have broken that path, and made a sweep fail.
+Backups see it, and so do apps that were deployed from a folder, since a job that copies `/data` elsewhere would otherwise lose those files without a word. A mount over the folder would have broken that path, and made a sweep fail.
 
 **Test.** `imageBringsItsOwnRoot` in `test/e2e`.

@@ -8,6 +8,8 @@ Status: fixed. Rank B.
 
 **Fix.** `deploy` refuses an image whose working folder has files, and lies in `/data` outside every `VOLUME`. `--persist /data` in that deploy says that those files are no code.
 
-**Left.** Code elsewhere in `/data` than the working folder is not recognised. `deploy` names its files as put aside.
+A second tester, a model, got past that with no `WORKDIR`, and by following the advice to give that flag. So an image whose command names a program or script there is refused whatever is given.
 
-**Test.** `TestCodeInDataIsToldFromAVolumesFiles`.
+**Left.** Code in `/data` that neither names, or that the flag has vouched for, is not recognised. `deploy` names its files as put aside.
+
+**Tests.** `TestCodeInDataIsToldFromAVolumesFiles`, `TestAProgramInDataIsFoundByTheCommand`.

@@ -11,7 +11,7 @@ Status: fixed. Rank A.
 **Fix.** The guess is made only while the app can have no files in its home: at the first deploy, or if `/data` is empty, or if the home is read-only. Otherwise the home stays, and `deploy` says so.
 An image that sets another `HOME` itself is refused until `-e HOME` says which is meant, since to overrule it would surprise as much as to follow it.
 
-The first guess now also counts a `VOLUME` in the home, files without a dot (`~/nltk_data`), and what `~/.cache` has beside package managers' downloads. The same tester had found those hidden. The working folder does not count, or every `/home/node/app` would get a read-only home.
+The first guess now also counts a `VOLUME` in the home, folders without a dot (`~/nltk_data`; counting files too gave every image with a `/root/anaconda-ks.cfg` a read-only home), and what `~/.cache` has beside package managers' downloads. The same tester had found those hidden. The working folder does not count, or every `/home/node/app` would get a read-only home.
 
 **A bug of that fix.** It read the home from the current release. After a maintenance page, which is a site and has none, the very same image got `/data`. A second tester, a model, found that. The last release that was no site now counts, also for [linked volumes](image-link-moves-volume.md).
 

@@ -8,6 +8,8 @@ Status: fixed. Rank C.
 
 **Fix.** Only an upgrade or a tunnel is endless. An event stream is waited for as a slow request is.
 
-**Cost.** One that really is endless now delays a hand-over by up to 10 s, in which new requests for its route are held. Long polls have always done that.
+**A bug of that fix.** Endless streams on ever new routes, such as `/events/NAME`, used up both reprieves, and then kept every request waiting for 10 s. A second tester, a model, found that. Once all must wait, event streams are now given up, short ones too.
 
-**Test.** `TestAnOrderlyStopLetsShortEventStreamsEnd`.
+**Cost.** Endless ones delay a hand-over by up to 20 s more, in which new requests for their own routes are held. Long polls have always done that.
+
+**Tests.** `TestAnOrderlyStopLetsShortEventStreamsEnd`, `TestEventStreamsOnEverNewRoutesHoldOthersOnlyBriefly`.

@@ -7,9 +7,18 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 func main() {
+	inData := func() []string {
+		names, _ := filepath.Glob("/data/*")
+		return names
+	}
+	if slices.Contains(os.Args, "list") {
+		fmt.Print(inData())
+		return
+	}
 	visits := 0
 	held, _ := os.OpenFile("page", os.O_WRONLY|os.O_APPEND|os.O_SYNC, 0) // nil where it is read-only
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -24,8 +33,7 @@ func main() {
 			return
 		}
 		if r.URL.Path == "/data" {
-			names, _ := filepath.Glob("/data/*")
-			fmt.Fprint(w, names)
+			fmt.Fprint(w, inData())
 			return
 		}
 		page, _ := os.ReadFile("page")
