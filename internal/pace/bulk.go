@@ -1,8 +1,12 @@
 package pace
 
 import (
+	"fmt"
+	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -10,6 +14,8 @@ const (
 	busyBytes, busyWindow = 16 << 20, 2 * time.Second
 	// busyMemory is how long the logs may take to get past what bulk work has left in the disk's queue.
 	busyMemory = 3 * time.Second
+	// writeBackTime is how long the kernel may leave what unpaced work has written in its cache.
+	writeBackTime = 35 * time.Second
 )
 
 // bulk knows whether the node's own work keeps its disk busy.
@@ -19,6 +25,47 @@ type bulk struct {
 	bytes    int // of chores, since windowAt
 	windowAt time.Time
 	busyAt   time.Time
+
+	unpacedAt   time.Time // when the last such work ended
+	deviceBytes func() (int64, bool)
+	counted     int64
+	countedAt   time.Time
+}
+
+// deviceBytesOf returns a count of all that the disk with that folder has read, written and discarded. A file system without one device has none.
+func deviceBytesOf(dir string) func() (int64, bool) {
+	return func() (int64, bool) {
+		const read, written, discarded, sectorBytes = 2, 6, 13, 512
+		var st unix.Stat_t
+		if unix.Stat(dir, &st) != nil {
+			return 0, false
+		}
+		counts := strings.Fields(readFile("/sys/dev/block", fmt.Sprintf("%d:%d/stat", unix.Major(st.Dev), unix.Minor(st.Dev))))
+		if len(counts) <= discarded {
+			return 0, false
+		}
+		return sectorBytes * (number(counts[read]) + number(counts[written]) + number(counts[discarded])), true
+	}
+}
+
+// unpacedBytes returns what the disk has got through since a recent call, if unpaced work may have asked for that.
+func (b *bulk) unpacedBytes(now time.Time) (bytes int64) {
+	b.mu.Lock()
+	mayHave := b.unpaced > 0 || now.Sub(b.unpacedAt) < writeBackTime
+	b.mu.Unlock()
+	if !mayHave {
+		return 0
+	}
+	count, known := b.deviceBytes()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !known || count < b.counted {
+		return 0
+	} else if now.Sub(b.countedAt) < busyWindow {
+		bytes = count - b.counted
+	}
+	b.counted, b.countedAt = count, now
+	return bytes
 }
 
 func (b *bulk) noteChore(bytes int, now time.Time) {
@@ -32,7 +79,7 @@ func (b *bulk) noteChore(bytes int, now time.Time) {
 	}
 }
 
-// Unpaced says that work begins which may write much, and asks for no turn, as a build does.
+// Unpaced says that work begins which may write much, and asks for no turn, as a build does. The disk's own count then tells whether it is busy.
 func (s *Scheduler) Unpaced() (done func()) {
 	if s == nil {
 		return nothing
@@ -44,7 +91,7 @@ func (s *Scheduler) Unpaced() (done func()) {
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.unpaced, b.busyAt = b.unpaced-1, time.Now()
+		b.unpaced, b.unpacedAt = b.unpaced-1, time.Now()
 	}
 }
 
@@ -54,7 +101,8 @@ func (s *Scheduler) IsBusyWithBulk() bool {
 		return false
 	}
 	b := &s.disk.ownWork
+	b.noteChore(int(b.unpacedBytes(time.Now())), time.Now())
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.unpaced > 0 || time.Since(b.busyAt) < busyMemory
+	return time.Since(b.busyAt) < busyMemory
 }

@@ -52,3 +52,26 @@ func TestEmptyingRestsBetweenStepsAndSparesOtherNames(t *testing.T) {
 		require.Len(t, kept, len(content))
 	}
 }
+
+func TestABuildExcusesOnlyADiskThatGetsMuchDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, count := New(Options{}), int64(1<<40)
+		s.disk.ownWork.deviceBytes = func() (int64, bool) { return count, true }
+		isBusyAt := func(bytesPerSecond int64) (is bool) {
+			for range 20 {
+				time.Sleep(250 * time.Millisecond)
+				count += bytesPerSecond / 4
+				is = s.IsBusyWithBulk()
+			}
+			return is
+		}
+		require.False(t, isBusyAt(100<<20), "it is another program's work")
+		done := s.Unpaced()
+		require.False(t, isBusyAt(0))
+		require.False(t, isBusyAt(1<<20))
+		require.True(t, isBusyAt(100<<20))
+		done()
+		require.True(t, isBusyAt(100<<20), "the kernel writes back what the build has left")
+		require.False(t, isBusyAt(0))
+	})
+}

@@ -69,9 +69,10 @@ func (s *session) excuseClaim() (claimed func(error)) {
 	}
 }
 
+// othersCouldCommit asks each replica through all of them, since only this node's link to one may be cut.
 func (m *Manager) othersCouldCommit(ctx context.Context, id app.ID) bool {
 	quick := slices.DeleteFunc(m.otherReplicas(id), func(node peer.ID) bool {
-		return !m.anyBeats(ctx, []peer.ID{node}, diskQuestion{Probe: true}, deadline.Claim/4)
+		return !m.anyBeats(ctx, m.otherReplicas(id), diskQuestion{Probe: true, Onward: node}, deadline.Claim/4)
 	})
 	return len(quick) > len(m.Replicas(id))/2
 }

@@ -76,6 +76,8 @@ func oversleep(ctx context.Context, d time.Duration) time.Duration {
 // diskQuestion asks for a node's disk delay.
 type diskQuestion struct {
 	Probe bool `cbor:"1,keyasint,omitempty"`
+	// Onward, if set, is the node that the receiver is to ask in turn.
+	Onward peer.ID `cbor:"2,keyasint,omitempty"`
 }
 
 // anyBeats reports whether the disk of one of the nodes has less than that delay.
@@ -87,7 +89,9 @@ func (m *Manager) anyBeats(ctx context.Context, nodes []peer.ID, q diskQuestion,
 }
 
 func (m *Manager) serveDiskDelay(ctx context.Context, _ peer.ID, q diskQuestion) (time.Duration, error) {
-	if q.Probe {
+	if q.Onward != 0 && q.Onward != m.self {
+		return peer.Call[time.Duration](ctx, m.Peers, q.Onward, diskDelayCall, diskQuestion{Probe: q.Probe})
+	} else if q.Probe {
 		return m.Pace.ProbedDiskDelay(ctx)
 	}
 	return m.Pace.DiskDelay(), nil

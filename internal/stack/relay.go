@@ -151,8 +151,9 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 		cancel()
 	}
 	if request.NeedImages(m.self) && !m.Active(request.Ask.ID) && !m.hasImagesFor(request) {
+		// The sender may wait for a quorum that is no more. One that has this revision only knows of a withdrawal.
 		state, _ := m.Peek(request.Ask.ID)
-		if newer := m.newerThan(request.Epoch, state.State); newer != nil { // the sender may wait for a quorum that is no more
+		if newer := m.newerThan(request.Epoch, state.State); newer != nil && request.Revision != 0 && state.Revision > request.Revision {
 			return reply{Newer: newer}, nil
 		}
 		return reply{}, errDeclined

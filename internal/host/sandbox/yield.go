@@ -1,7 +1,7 @@
 package sandbox
 
 // Yield is for bulk work. Until its result is called, the box gets the processors only when others leave
-// them idle, and the node does not blame its disk for being slow.
+// them idle, and the node does not blame a busy disk for being slow.
 func (b *Box) Yield() (restore func()) {
 	done, g := b.factory.opts.Pace.Unpaced(), b.cgroup
 	if g == nil || g.tree.noCPU {

@@ -48,23 +48,41 @@ func (l *lifeCycleRun) askUntilServed(via peer.ID) (origin string) {
 
 func TestTheOnlyHolderIsPassedOverIfItAloneCannotCommit(t *testing.T) {
 	for via := range peer.ID(3) {
-		asleepOnNode1(t, func(l *lifeCycleRun) {
-			clear(l.images.held[2])
-			clear(l.images.held[3])
-			l.Node(1).SlowSyncs(time.Minute)
-			l.wakeInTime(via+1, 0, "cold")
-		})
+		for _, isCut := range []bool{false, true} {
+			asleepOnNode1(t, func(l *lifeCycleRun) {
+				clear(l.images.held[2])
+				clear(l.images.held[3])
+				if l.Node(1).SlowSyncs(time.Minute); !isCut {
+					l.wakeInTime(via+1, 0, "cold")
+					return
+				}
+				l.CutLink(1, 3)
+				if began := time.Now(); l.askUntilServed(via+1) != "cold" || time.Since(began) > 10*time.Second {
+					l.Failf("beside a cut link it took %v through node %d", time.Since(began), via+1)
+				}
+			})
+		}
 	}
 }
 
 func TestTheNodesOwnBulkWorkExcusesASlowDiskButNoHungOne(t *testing.T) {
-	for syncTime, stays := range map[time.Duration]bool{3 * time.Second: true, time.Minute: false} {
+	for _, c := range []struct {
+		syncTime      time.Duration
+		writes, stays bool
+	}{{3 * time.Second, true, true}, {time.Minute, true, false}, {3 * time.Second, false, false}} {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
-			defer managerOf(l.Node(1).Process()).Pace.Unpaced()()
+			home := l.Node(1).Process()
+			m := managerOf(home)
+			defer m.Pace.Unpaced()()
 			l.whileAwakeOn(1, func() {
-				l.Node(1).SlowSyncs(syncTime)
-				if l.Sleep(15 * time.Second); managerOf(l.Node(1).Process()).Active(stackID) != stays {
-					l.Failf("with syncs of %v it has stayed: %v", syncTime, !stays)
+				l.Node(1).SlowSyncs(c.syncTime)
+				for began := time.Now(); time.Since(began) < 15*time.Second; l.Sleep(100 * time.Millisecond) {
+					if c.writes {
+						_ = m.Pace.Throttle(home.Ctx, "another", 16<<20)
+					}
+				}
+				if m.Active(stackID) != c.stays {
+					l.Failf("%+v went the other way", c)
 				}
 			})
 		})

@@ -181,7 +181,8 @@ func (f *fileSystem) charge(n *node, states []blockState) {
 		}
 		if state == hole {
 			held++
-		} else if state == inPoint {
+		}
+		if state == inPoint {
 			f.opts.Grant.take(blockBytes)
 		}
 	}

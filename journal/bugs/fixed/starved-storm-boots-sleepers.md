@@ -10,6 +10,7 @@ Status: fixed. Rank B.
 
 **Fix.** A node whose claim is slow now says that it waits for a quorum. After that answer a search asks only replicas with the images, and otherwise refuses.
 The node withdraws the answer once it is shown to be at fault: six times it has had the processors, and a quorum of the others has answered and made a quick sync. So a holder whose disk hangs is passed over as before.
+It asks each of them through the other too. At first it asked only directly, and a tester showed that one cut link then kept a sleeper on a hung disk for good.
 The word that withdraws a failed claim was given up after 100 ms, which a starved node needs just to send it. It is still waited for that long, but goes on for 10 s.
 
 Judging the holder's own disk was rejected: on a starved node every sync looks slow, and one file can hang on a disk that works.
