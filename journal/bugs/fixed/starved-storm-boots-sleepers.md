@@ -13,6 +13,8 @@ The node withdraws the answer once it is shown to be at fault: six times it has 
 It asks each of them through the other too. At first it asked only directly, and a tester showed that one cut link then kept a sleeper on a hung disk for good.
 The word that withdraws a failed claim was given up after 100 ms, which a starved node needs just to send it. It is still waited for that long, but goes on for 10 s.
 
+A replica that is asked for images and lacks them now tells of a later revision, since the asker may be waiting for members that have changed. Telling of any later epoch made the search loop: one that has missed a withdrawal reports the withdrawn claim.
+
 Judging the holder's own disk was rejected: on a starved node every sync looks slow, and one file can hang on a disk that works.
 
 **Cost.** While the only holder is starved and answers, requests get 503 where a boot elsewhere might have served them. Nodes of the last release take the new answer for a plain refusal.
