@@ -91,7 +91,7 @@ func partsWakeOnlyWhenAskedOrConnected(t *testing.T, c *harness.Cluster, name st
 	require.Equal(t, "1", c.SQL(name, "SELECT 1"))
 	requireParts(app.Awake, app.Asleep, app.Awake, app.Asleep)
 
-	deployProbe(t, c, name) // which keeps its connections
+	deployProbe(t, c, name, "--health-path", "/static") // which keeps its connections, and has no front page
 	last := readVisit(t, c.GetPatiently(c.Nodes[0], name, "/visit"))
 	id := c.Status(name).ID
 	require.NotEmpty(t, harness.Processes(id))
