@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ type outputPipe struct {
 	lent   sync.Mutex
 	reader *os.File
 	copied chan struct{}
+	heldAt atomic.Pointer[time.Time] // when its writer was last made to wait
 
 	mu   sync.Mutex
 	sink io.WriteCloser // may be nil
@@ -71,9 +73,18 @@ func (o *outputPipe) deliverAll(r io.Reader) error {
 			return err
 		}
 		if o.deliver(piece[:n]); o.sink != nil {
-			time.Sleep(budget.ReserveN(time.Now(), n).Delay())
+			if delay := budget.ReserveN(time.Now(), n).Delay(); delay > 0 {
+				o.heldAt.Store(new(time.Now()))
+				time.Sleep(delay)
+			}
 		}
 	}
+}
+
+// isHeldBack reports whether a program has work that only this pipe keeps it from.
+func (o *outputPipe) isHeldBack() bool {
+	at := o.heldAt.Load()
+	return at != nil && time.Since(*at) < time.Second
 }
 
 // takeUnread returns what a pipe holds now, without waiting for more.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/app"
 	"tidewell/internal/wait"
 )
 
@@ -44,4 +45,18 @@ func TestAFloodOfOutputHoldsItsWriterBack(t *testing.T) {
 	_, err = out.Write(make([]byte, loggedBurstBytes+loggedBytesPerSecond))
 	require.NoError(t, err)
 	require.Greater(t, time.Since(began), 900*time.Millisecond)
+}
+
+func TestAProgramThatItsOutputHoldsBackIsNotIdle(t *testing.T) {
+	t.Parallel()
+	out, err := newOutputPipe(os.Getuid(), nowhere{io.Discard}, nil)
+	require.NoError(t, err)
+	defer out.close()
+	running := map[app.Part]*process{app.Web: {output: out}}
+	require.Empty(t, busyPrinting(running))
+	eventually(t, "it counts as work", func() bool {
+		_, _ = out.Write(make([]byte, loggedBytesPerSecond))
+		return busyPrinting(running) != ""
+	})
+	eventually(t, "that ends", func() bool { return busyPrinting(running) == "" })
 }

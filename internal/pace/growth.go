@@ -87,6 +87,15 @@ func (g *growth) outlook(now time.Time, totalBytes int64) (o outlook) {
 	return o
 }
 
+// freeToShare keeps the margins within the tenants' limit while several stacks grow. One that grows alone
+// may go up to that limit, since nobody could make room for it. It needs growth.mu, and follows outlook.
+func (s *Scheduler) freeToShare(free int64) int64 {
+	if s.gauge != nil && len(s.growth.spurts) > 1 {
+		return free - s.gauge.beyondTenants.Load()
+	}
+	return free
+}
+
 // PromiseMemory sets aside what a stack's wake is expected to take, and reports whether there was room. Follow it with EndWake.
 func (s *Scheduler) PromiseMemory(stack string, bytes int64) bool {
 	return s == nil || s.promise(stack, bytes, false)
@@ -112,7 +121,7 @@ func (s *Scheduler) promise(stack string, bytes int64, waits bool) bool {
 	defer g.mu.Unlock()
 	o, p := g.outlook(now, total), g.spurtOf(stack, now)
 	bytes = max(min(bytes, total/largestShare), 1)
-	spare := free - total/refuseBelowShare - s.loads.owedBytes()
+	spare := s.freeToShare(free) - total/refuseBelowShare - s.loads.owedBytes()
 	// The largest spurt's needs are a guess, for which a lone wake is not refused.
 	fitsAlone := o.wakes == 0 && (o.largest == nil || spare-slackBytes-o.largest.taken >= bytes)
 	switch {
@@ -163,7 +172,8 @@ func (s *Scheduler) mustWaitForMemory(stack string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := g.spurtOf(stack, now)
-	o, spare := g.outlook(now, total), free-total/refuseBelowShare-slackBytes/2
+	o := g.outlook(now, total)
+	spare := s.freeToShare(free) - total/refuseBelowShare - slackBytes/2
 	if p != o.largest && o.largest != nil {
 		spare -= slackBytes/2 + o.largestNeeds
 	}
@@ -182,5 +192,5 @@ func (s *Scheduler) Crowded() bool {
 	s.growth.mu.Lock()
 	defer s.growth.mu.Unlock()
 	o := s.growth.outlook(time.Now(), total)
-	return (o.wanted > 0 || o.held) && free-total/refuseBelowShare-slackBytes < o.owed+o.wanted+o.largestNeeds
+	return (o.wanted > 0 || o.held) && s.freeToShare(free)-total/refuseBelowShare-slackBytes < o.owed+o.wanted+o.largestNeeds
 }

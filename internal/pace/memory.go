@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,11 +19,16 @@ const gaugeFresh, gaugeFreshWhenTight, tightBytes = 50 * time.Millisecond, 10 * 
 // mostKeptBytes is what the node's own process takes while it is busy.
 const mostKeptBytes = 512 << 20
 
+// tenantSlackBytes is how close to their common limit the tenants come before one is put to sleep.
+const tenantSlackBytes = 24 << 20
+
 // memoryGauge reads how much memory is left to the node: the least of what
 // the machine and each limited cgroup above the node have.
 type memoryGauge struct {
 	root    string
 	cgroups func() []memoryCgroup
+	// beyondTenants is the part of free that the tenants cannot have.
+	beyondTenants atomic.Int64
 
 	mu          sync.Mutex // guards the fields below
 	readAt      time.Time
@@ -94,9 +100,11 @@ func (g *memoryGauge) read() (free, total int64) {
 			free, total = min(free, left), min(total, limit)
 		}
 	}
-	if g.tenants != nil && free-mostKeptBytes < total/4 { // else their limit is far off too
+	if g.beyondTenants.Store(0); g.tenants != nil && free-mostKeptBytes < total/4 { // else their limit is far off too
 		if left, limit := g.tenants.room(); limit > 0 {
-			free = min(free, left)
+			// Callers keep a share free for the node, which the tenants' limit has done already.
+			free = min(free, left+max(total/reclaimBelowShare-tenantSlackBytes, 0))
+			g.beyondTenants.Store(max(free-left, 0))
 		}
 	}
 	g.readAt, g.free, g.total = time.Now(), free, total
@@ -135,7 +143,7 @@ func (s *Scheduler) TenantMemoryBytes() int64 {
 	return total - min(total/3, mostKeptBytes)
 }
 
-// WatchTenants names the cgroup that holds them to TenantMemoryBytes. Only what is left of that then counts as free.
+// WatchTenants names the cgroup that holds them to TenantMemoryBytes. What is left of that then bounds what is free.
 func (s *Scheduler) WatchTenants(dir string, unified bool) {
 	if s == nil || s.gauge == nil {
 		return

@@ -13,7 +13,7 @@ func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
 	for name, text := range map[string]string{
 		"proc/meminfo":        "MemTotal: 1572864 kB\nMemAvailable: 524288 kB\n",
 		"tree/memory.max":     "1073741824\n",
-		"tree/memory.current": "1073741000\n",
+		"tree/memory.current": "1010000000\n",
 	} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(text), 0o600))
@@ -23,5 +23,9 @@ func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
 	s.freeMemory = s.gauge.read
 	s.WatchTenants(filepath.Join(root, "tree"), true)
 	require.EqualValues(t, 1<<30, s.TenantMemoryBytes())
-	require.EqualValues(t, 824, s.FreeMemoryBytes())
+	require.Zero(t, s.Shortfall(), "the node's share is not kept twice")
+	s.growth.add("lone", 100<<20)
+	require.False(t, s.mustWaitForMemory("lone"))
+	require.False(t, s.PromiseMemory("other", 8<<20))
+	require.True(t, s.mustWaitForMemory("lone"), "beside another")
 }

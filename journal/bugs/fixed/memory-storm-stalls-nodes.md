@@ -19,6 +19,8 @@ Each row is one run on a busy machine.
 | With admission and the sleep, keeping 3/8 | 0; 0.06 s | 1 | 13 |
 | The same, keeping 1/4 | 5 refused; 2.2 s | 3 | 6 |
 
+At first the older margins were taken off the tenants' room again. A tester showed that a lone app of 620 MB then slept after each request, and waited 12 s for room that nobody could make. They now apply only while several stacks grow.
+
 Admitting a wake by the stack's whole size was rejected: the same apps, asked seldom, all fit since they wake in a fraction of it.
 
 **Cost.** One app on a small node can have less: 683 MiB of 1 GiB, and 1.5 of 2. A large app can still be killed in such a storm, as the manual says.

@@ -8,6 +8,6 @@ Status: fixed. Rank C.
 
 **Fix.** A process's output is read at 4 MiB a second at most, after a burst of 16 MiB. That is four times what the log keeps. The same app now costs 0.08 of a core. A command's output, which goes to its caller, is not slowed.
 
-**Cost.** A program that prints faster waits in its writes.
+**Cost.** A program that prints faster waits in its writes. It then uses so little processor time that it was at first taken for idle, and a tester's job was frozen half done. A pipe that holds its writer back now counts as work.
 
-**Test.** `TestAFloodOfOutputHoldsItsWriterBack`.
+**Tests.** `TestAFloodOfOutputHoldsItsWriterBack` and `TestAProgramThatItsOutputHoldsBackIsNotIdle`.
