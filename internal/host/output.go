@@ -26,10 +26,11 @@ const loggedBytesPerSecond, loggedBurstBytes = 4 * applog.BytesPerSecond, 16 << 
 type outputPipe struct {
 	*os.File // the write end
 	// lent is held by a save, during which the write end must stay open.
-	lent   sync.Mutex
-	reader *os.File
-	copied chan struct{}
-	heldAt atomic.Pointer[time.Time] // when its writer was last made to wait
+	lent    sync.Mutex
+	reader  *os.File
+	copied  chan struct{}
+	hurries atomic.Int32              // see hurry
+	heldAt  atomic.Pointer[time.Time] // when its writer was last made to wait
 
 	mu   sync.Mutex
 	sink io.WriteCloser // may be nil
@@ -72,13 +73,19 @@ func (o *outputPipe) deliverAll(r io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if o.deliver(piece[:n]); o.sink != nil {
+		if o.deliver(piece[:n]); o.sink != nil && o.hurries.Load() == 0 {
 			if delay := budget.ReserveN(time.Now(), n).Delay(); delay > 0 {
 				o.heldAt.Store(new(time.Now()))
 				time.Sleep(delay)
 			}
 		}
 	}
+}
+
+// hurry holds no writer back until its result is called. One that is frozen inside a large write could not be saved.
+func (o *outputPipe) hurry() (relax func()) {
+	o.hurries.Add(1)
+	return func() { o.hurries.Add(-1) }
 }
 
 // isHeldBack reports whether a program has work that only this pipe keeps it from.

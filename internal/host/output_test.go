@@ -60,3 +60,14 @@ func TestAProgramThatItsOutputHoldsBackIsNotIdle(t *testing.T) {
 	})
 	eventually(t, "that ends", func() bool { return busyPrinting(running) == "" })
 }
+
+func TestOutputIsNotHeldBackDuringAFreeze(t *testing.T) {
+	t.Parallel()
+	out, err := newOutputPipe(os.Getuid(), nowhere{io.Discard}, nil)
+	require.NoError(t, err)
+	defer out.close()
+	defer out.hurry()()
+	_, err = out.Write(make([]byte, 3*loggedBurstBytes))
+	require.NoError(t, err)
+	require.Nil(t, out.heldAt.Load())
+}

@@ -9,5 +9,6 @@ Status: fixed. Rank C.
 **Fix.** A process's output is read at 4 MiB a second at most, after a burst of 16 MiB. That is four times what the log keeps. The same app now costs 0.08 of a core. A command's output, which goes to its caller, is not slowed.
 
 **Cost.** A program that prints faster waits in its writes. It then uses so little processor time that it was at first taken for idle, and a tester's job was frozen half done. A pipe that holds its writer back now counts as work.
+And a writer that was held back was always inside a large write, where it cannot be saved, so the limit is lifted for a freeze.
 
-**Tests.** `TestAFloodOfOutputHoldsItsWriterBack` and `TestAProgramThatItsOutputHoldsBackIsNotIdle`.
+**Tests.** `TestAFloodOfOutputHoldsItsWriterBack`, `TestOutputIsNotHeldBackDuringAFreeze` and `TestAProgramThatItsOutputHoldsBackIsNotIdle`.
