@@ -64,7 +64,8 @@ func (r *Repairer) crampedPartner(ctx context.Context, id group.ID, members grou
 	ctx, cancel := context.WithTimeout(ctx, leadTimeout)
 	defer cancel()
 	partner := pair[1-slices.Index(pair, r.self)]
-	if is, _ := peer.Call[bool](ctx, r.Members.Peers, partner, crampedCall, id); is { // one that is silent is waited for
+	isCramped, _ := peer.Call[bool](ctx, r.Members.Peers, partner, crampedCall, id) // one that is silent is waited for
+	if isCramped && r.Groups.CheckVoters(ctx, id) != nil {                          // the log may have brought it up to date since
 		return partner
 	}
 	return 0
@@ -116,6 +117,9 @@ func (r *Repairer) outlive(ctx context.Context, id group.ID) error {
 		return err
 	}
 	members := group.MembersOf(standing.Members)
+	if partner := r.burdenOf(id, members); partner != r.self && r.isUp(partner) {
+		r.Members.Refresh(ctx, partner) // its disk may have been freed since the last probe
+	}
 	burden := r.burdenOf(id, members, standing.Lost...)
 	if burden == 0 {
 		burden = r.crampedPartner(ctx, id, members)
