@@ -238,6 +238,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
 | Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [testers-of-004b184f](runs/testers-of-004b184f.md) | Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 28 more, about half of them the fixes' own. |
+| Tests and measurements | [testers-of-07dca7de](runs/testers-of-07dca7de.md) | Three models that wrote none of the code tried `07dca7de` on real nodes for an hour each. The log lost no confirmed write; the losses were in images and the archive. |
 | Tests and measurements | [testers-of-12867e1b](runs/testers-of-12867e1b.md) | A model who wrote none of the code tried the newest features beside sleeps, kills, releases, rewinds, forks, restores, roles and an upgrade. No row or file was lost, and nothing leaked. |
 | Tests and measurements | [testers-of-5ca15c95](runs/testers-of-5ca15c95.md) | Three testers, all models, showed 12 bugs, and none lost a synchronous commit from a running cluster. Testers of the fixes showed five regressions and eight older bugs. |
 | Tests and measurements | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
@@ -697,6 +698,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restarted-wait-ends-early](bugs/fixed/restarted-wait-ends-early.md) | B | `sleep`, `poll` or a timed futex wait can end early with `EINTR`, if a freeze meets it just as a second signal without a handler has woken it. | fixed |
 | [restore-leaves-durable-cache](bugs/fixed/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still had values from the replaced database. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
+| [restore-recomputes-in-silence](bugs/fixed/restore-recomputes-in-silence.md) | B | A restore into another major version changed stored generated values without a word. | fixed |
 | [restored-cluster-has-no-bills](bugs/fixed/restored-cluster-has-no-bills.md) | B | A restored cluster had no bills from before. | fixed |
 | [resume-calls-skipped-schedule](bugs/fixed/resume-calls-skipped-schedule.md) | B | A due time within a suspension was called if the resume came within 3 s of it. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |

@@ -40,7 +40,7 @@ type Config struct {
 	RepairAfter        time.Duration `default:"5m" help:"How long a node may be down before its replicas are replaced. A wide outage is waited out for a day."`
 	DemoteAfter        time.Duration `default:"5m" help:"How long a node may be down before it loses its votes. The other two replicas can then reboot without it."`
 	RenewWithin        time.Duration `default:"24h" help:"How soon after a package update apps and sleeping stacks run the new files. 0 leaves all on the old ones."`
-	RenewServersWithin time.Duration `default:"720h" help:"The same for the PostgreSQL and Redis of a stack that never sleeps, whose requests then wait for their boot."`
+	RenewServersWithin time.Duration `default:"720h" help:"The same for the PostgreSQL and Redis of a stack that is never unused for 10 minutes, whose requests then wait for their boot."`
 	BootRest           time.Duration `default:"1m" env:"TIDEWELL_BOOT_REST" help:"How long a stack runs after a boot without a visitor, so that its runtime's chores do not fall into its next wake."`
 	ShutdownGrace      time.Duration `default:"80s" help:"How long SIGTERM may take to put stacks to sleep and hand them over."`
 

@@ -20,9 +20,9 @@ type Config struct {
 	Memory      *Size             `toml:"memory" placeholder:"2G" help:"Memory limit of the app."`
 	Disk        *Size             `toml:"disk" placeholder:"10G" help:"Size limit of the database, and of /data."`
 	History     *Retention        `toml:"history" placeholder:"7d" help:"Keep points to rewind to for this long; 'none' drops them all."`
-	CPUs        *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores."`
-	Processes   *int              `toml:"processes" placeholder:"N" help:"Limit on processes and threads."`
-	Redis       *string           `toml:"redis" placeholder:"MODE" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
+	CPUs        *float64          `toml:"cpus" name:"cpus" placeholder:"N" help:"CPU limit, in cores. Without one, a fair share."`
+	Processes   *int              `toml:"processes" placeholder:"1024" help:"Limit on processes and threads."`
+	Redis       *string           `toml:"redis" placeholder:"auto" help:"Whether Redis keeps its keys through a crash: durable, volatile, or auto (durable if the app has workers)."`
 	HealthPath  *string           `toml:"health_path" placeholder:"PATH" help:"Path at which the app says that it is well. Monitors call /.well-known/tidewell/health."`
 	Overlap     *bool             `toml:"overlap" help:"Let a new version boot beside the old one even though /data has files, which both can then change."`
 	Cron        []string          `toml:"cron" sep:"none" placeholder:"'0 3 * * * /PATH'" help:"Call a path or run a command on a schedule, in UTC. Repeat for more; 'none' removes all."`
