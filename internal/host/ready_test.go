@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 func TestAReleaseThatDoesNotAnswerReplacesNothingButStillBoots(t *testing.T) {
@@ -126,6 +127,24 @@ func TestTheCurrentReleaseIsNotBootedForA404OrAfterAMigration(t *testing.T) {
 		eventually(t, "the log has the new boot", func() bool { return strings.Contains(s.logText(), "boot of new"+status) })
 		require.Equal(t, 1, strings.Count(s.logText(), "boot of old"+status), status)
 	}
+}
+
+func TestAReleaseThatIsNotRunningIsNotBootedAfterAMigration(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	release := func(bundle string) app.Release {
+		next := s.nextRelease("red")
+		next.Bundle, next.Migrate = bundle, shell("true")
+		next.Web = []string{"node", "-e", "console.log('boot of " + bundle + "'); http.createServer((q, r) => r.writeHead(403).end()).listen(process.env.PORT)"}
+		return next
+	}
+	s.spec.Release = release("old")
+	s.restart()
+	candidate, err := s.Replace(s.context(), release("new"), s.spec.BundleDir, nil, nil)
+	require.NoError(t, err)
+	candidate.Abandon()
+	eventually(t, "the log has the new boot", func() bool { return strings.Contains(s.logText(), "boot of new") })
+	known.Bug(t, "old-release-boots-after-migration", func(t known.T) { require.NotContains(t, s.logText(), "boot of old") })
 }
 
 func TestAReleaseThatIsNotRunningIsKnownByWhatItServed(t *testing.T) {

@@ -10,7 +10,7 @@ Status: fixed. Rank B.
 
 **What failed.** We first flushed an empty database before the freeze, which has Redis tell such clients to forget all keys, and cost a wake nothing. A second tester, a model, crashed an app with it at every sleep: that notice has no keys, and a handler that has never seen a flush takes the first. A timer could also read keys again before the freeze.
 
-**Cost.** One `INFO` at each sleep. Such an app's wake reads all of Redis's keys, and holds requests for up to 2 s.
+**Cost.** One `INFO` at each sleep. Such an app's wake reads all of Redis's keys, and [holds requests](../open/tracking-client-slows-wake.md) for up to 2 s.
 
 **Left.** A cache with more keys than that time allows. The app's log says so.
 

@@ -17,6 +17,6 @@ The older comparison, for 400, 403 and 500, had the same danger, so a release wi
 
 **Cost.** One more `GET /` in an API's deploy. An app that gives up its front page on purpose needs a `--health-path`.
 
-**What remains.** A changed variable that loses the routes is not seen. An app that must stop first, and whose new front page gives 400, 403 or 500, still has its old release booted after the migration, as it would after any failed deploy.
+**What remains.** A changed variable that loses the routes is not seen. An old release that is not running [can still be booted after the migration](../open/old-release-boots-after-migration.md).
 
 **Tests.** `TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo`, `TestTheCurrentReleaseIsNotBootedForA404OrAfterAMigration`, `TestAReleaseThatIsNotRunningIsKnownByWhatItServed`.
