@@ -25,8 +25,6 @@ func (a *appPart) Folders(release app.Release, bundleDir string) deploy.Folders 
 	return &folderChange{folders: &a.folders, release: release, bundleDir: bundleDir}
 }
 
-func (c *folderChange) AreOnTrial() bool { return c.trial != nil }
-
 // Prepare puts aside what the app's own folders cannot take. If another folder's files must change, the candidate gets the volume alone.
 func (c *folderChange) Prepare(ctx context.Context, out io.Writer, stopApp func(reason string) error) error {
 	in := c.folders.in

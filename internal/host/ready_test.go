@@ -1,13 +1,13 @@
 package host
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
-	"tidewell/internal/known"
 )
 
 func TestAReleaseThatDoesNotAnswerReplacesNothingButStillBoots(t *testing.T) {
@@ -129,22 +129,45 @@ func TestTheCurrentReleaseIsNotBootedForA404OrAfterAMigration(t *testing.T) {
 	}
 }
 
-func TestAReleaseThatIsNotRunningIsNotBootedAfterAMigration(t *testing.T) {
+func TestAReleaseThatStopsFirstOrIsNotRunningIsNotBootedAfterAMigration(t *testing.T) {
 	t.Parallel()
-	s := puppetStack(t, Options{})
-	release := func(bundle string) app.Release {
-		next := s.nextRelease("red")
-		next.Bundle, next.Migrate = bundle, shell("true")
-		next.Web = []string{"node", "-e", "console.log('boot of " + bundle + "'); http.createServer((q, r) => r.writeHead(403).end()).listen(process.env.PORT)"}
-		return next
+	for name, c := range map[string]struct {
+		status         string
+		runs, replaced bool
+	}{
+		"stops first":           {"403", true, true},
+		"stops first, and well": {"200", true, false},
+		"not running":           {"403", false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := puppetStack(t, Options{})
+			release := func(bundle, status string) app.Release {
+				next := s.nextRelease("red")
+				next.Bundle, next.Migrate = bundle, shell("true")
+				next.Web = []string{"node", "-e", "console.log('boot of " + bundle + "'); let n = 0;" +
+					"http.createServer((q, r) => r.writeHead(" + status + ").end(() => ++n > 5 && process.exit(3))).listen(process.env.PORT)"}
+				return next
+			}
+			s.spec.Release = release("old", c.status)
+			s.spec.HasFiles = func(context.Context) (bool, error) { return c.runs, nil }
+			s.restart()
+			boots := 0
+			if c.runs {
+				require.NoError(t, s.Ensure(s.context(), app.Web))
+				boots++
+			}
+			candidate, err := s.Replace(s.context(), release("new", "403"), s.spec.BundleDir, nil, nil)
+			if !c.replaced {
+				require.ErrorContains(t, err, "403")
+				return
+			}
+			require.NoError(t, err)
+			candidate.Promote()
+			eventually(t, "the log has the new boot", func() bool { return strings.Contains(s.logText(), "boot of new") })
+			require.Equal(t, boots, strings.Count(s.logText(), "boot of old"))
+		})
 	}
-	s.spec.Release = release("old")
-	s.restart()
-	candidate, err := s.Replace(s.context(), release("new"), s.spec.BundleDir, nil, nil)
-	require.NoError(t, err)
-	candidate.Abandon()
-	eventually(t, "the log has the new boot", func() bool { return strings.Contains(s.logText(), "boot of new") })
-	known.Bug(t, "old-release-boots-after-migration", func(t known.T) { require.NotContains(t, s.logText(), "boot of old") })
 }
 
 func TestAReleaseThatIsNotRunningIsKnownByWhatItServed(t *testing.T) {

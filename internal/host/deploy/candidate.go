@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/host/furnish"
 	"tidewell/internal/host/guest"
+	"tidewell/internal/host/service"
 )
 
 // Candidate is a new version of the app that runs but gets no requests yet.
@@ -26,6 +27,7 @@ type Candidate struct {
 	decided   sync.Once
 
 	hasFrontPage bool
+	gradeAtStop  service.Grade // of the current version, if it has stopped first for a release with a migration
 }
 
 func (d *Deployer) newCandidate(g *guest.Guest, release app.Release, bundleDir string, place Place) *Candidate {
@@ -165,6 +167,9 @@ func (c *Candidate) stopFirst(ctx context.Context, out io.Writer, reason string)
 	}
 	if out != nil && c.release.Version > 1 {
 		fmt.Fprintln(out, reason, "stops first. Requests wait for the new one, and get a 503 to try again if that takes over 4 s.")
+	}
+	if len(c.release.Migrate) > 0 {
+		c.gradeAtStop = c.gradeWithoutBoot(ctx)
 	}
 	return c.place.Vacate(ctx)
 }

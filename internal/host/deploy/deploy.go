@@ -92,7 +92,6 @@ type Place interface {
 type Folders interface {
 	// Prepare calls stopApp if their files must change, which puts them on trial until Decide.
 	Prepare(_ context.Context, out io.Writer, stopApp func(reason string) error) error
-	AreOnTrial() bool
 	Decide(outcome furnish.Standing)
 }
 

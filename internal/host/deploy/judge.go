@@ -151,21 +151,29 @@ func (c *Candidate) currentHasFrontPage(ctx context.Context) bool {
 	return current.HasFrontPage
 }
 
-// gradeCurrent boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
-// After a migration the version that serves is asked instead, since an app that fits the schema to itself as it boots would undo that.
-func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server Program) (service.Grade, error) {
-	if len(c.release.Migrate) > 0 {
-		if grade, isRunning := c.gradeRunning(ctx); isRunning {
-			return grade, nil
-		}
+// gradeWithoutBoot is for a release with a migration, which an app that fits the schema to itself as it boots would undo.
+func (c *Candidate) gradeWithoutBoot(ctx context.Context) service.Grade {
+	if c.place.IsVacated() {
+		return c.gradeAtStop
+	} else if grade, isRunning := c.gradeRunning(ctx); isRunning {
+		return grade
+	} else if current, _ := c.stack.App.Current(); current.HasFrontPage && c.release.HealthPath == "" {
+		return service.Serves
 	}
+	return service.Crashes
+}
+
+// gradeCurrent boots the current release in the place of the candidate's server. One whose files are lost serves nothing.
+func (c *Candidate) gradeCurrent(ctx context.Context, current app.Release, server Program) (service.Grade, error) {
 	dir, err := c.stack.App.FindBundle(ctx)
 	if damage.Proved(err) {
 		return service.Crashes, nil
 	} else if err != nil {
 		return 0, fmt.Errorf("try the current release: %w", err)
-	} else if current.Static != "" || c.folders.AreOnTrial() && len(c.release.Migrate) > 0 { // its own files would undo what the migration wrote
+	} else if current.Static != "" {
 		return service.Serves, nil
+	} else if len(c.release.Migrate) > 0 {
+		return c.gradeWithoutBoot(ctx), nil
 	}
 	earlier := Program{c.stack.App.Service(current, server.Port), current, dir}
 	earlier.HTTPProbe = server.HTTPProbe

@@ -17,6 +17,6 @@ The older comparison, for 400, 403 and 500, had the same danger, so a release wi
 
 **Cost.** One more `GET /` in an API's deploy. An app that gives up its front page on purpose needs a `--health-path`.
 
-**What remains.** A changed variable that loses the routes is not seen. An old release that is not running [can still be booted after the migration](../open/old-release-boots-after-migration.md).
+**What remains.** A changed variable that loses the routes is not seen. The rest of that loss has [its own entry](old-release-boots-after-migration.md).
 
 **Tests.** `TestAReleaseThatTurnsAllAwayReplacesOnlyOneThatDoesToo`, `TestTheCurrentReleaseIsNotBootedForA404OrAfterAMigration`, `TestAReleaseThatIsNotRunningIsKnownByWhatItServed`.
