@@ -23,7 +23,7 @@ var (
 func parseCronLine(line string) (app.Schedule, error) {
 	if parts := cronLine.FindStringSubmatch(line); parts != nil && !notACommand.MatchString(parts[2]) {
 		if mayBeCall.MatchString(parts[2]) && !programWithArguments.MatchString(parts[2]) {
-			return app.Schedule{}, fmt.Errorf("the cron line %q could mean a path or a command: give a path alone, as in '0 3 * * * /nightly', or put `exec` before a command", line)
+			return app.Schedule{}, fmt.Errorf("the cron line %q could mean a path or a command: give a path alone, as in '0 3 * * * /nightly', or put the word `command` before a command", line)
 		}
 		return app.Schedule{Cron: strings.Join(strings.Fields(parts[1]), " "), Command: parts[2]}, nil
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -33,12 +34,23 @@ func TestACronLineThatCouldMeanEitherIsRefused(t *testing.T) {
 	for _, work := range []string{"/jobs/bill # sends the invoices", "/app/job #x", "/jobs/bill now", "https://shop.example/x", "GET /x", "POST /x"} {
 		_, err := parseCronLine("0 3 * * * " + work)
 		require.ErrorContains(t, err, "a path or a command", work)
-		_, err = parseCronLine("0 3 * * * exec " + work)
+		_, err = parseCronLine("0 3 * * * command " + work)
 		require.NoError(t, err)
 	}
 	var said strings.Builder
 	describeSchedules(&[]app.Schedule{{Cron: "@daily", Path: "/a"}, {Cron: "@hourly", Command: "b c"}}, &said)
 	require.Regexp(t, "GET /a\n.*command b c\n", said.String())
+}
+
+func TestTheAdviceForACronLineRunsAllOfIt(t *testing.T) {
+	const work = "/./bin/echo one && /./bin/echo two"
+	_, err := parseCronLine("@daily " + work)
+	require.Error(t, err)
+	schedule, err := parseCronLine("@daily " + strings.Split(err.Error(), "`")[1] + " " + work)
+	require.NoError(t, err)
+	out, err := exec.Command("sh", "-c", schedule.Command).Output()
+	require.NoError(t, err)
+	require.Equal(t, "one\ntwo\n", string(out))
 }
 
 func FuzzCronLines(f *testing.F) {

@@ -6,6 +6,6 @@ Status: fixed. Rank B.
 
 **Cause.** All but a lone path was a command, and `deploy` did not say which it had understood.
 
-**Fix.** Such lines are refused, unless they begin with a program in one of the usual folders and go on with an argument. `exec` makes any line a command. Each line's reading is printed.
+**Fix.** Such lines are refused, unless they begin with a program in one of the usual folders and go on with an argument. The word `command` makes any line a command. We first advised `exec`, with which a shell drops all after a `&&`: a tester, a model, lost half of a job so. Each line's reading is printed.
 
 **Test:** `TestACronLineThatCouldMeanEitherIsRefused` in `internal/user/cli`.
