@@ -285,6 +285,8 @@ func (p *process) fate() string {
 	switch {
 	case p.pager != nil && p.pager.Err() != nil:
 		return fmt.Sprintf("it was stopped over its image (%v)", p.pager.Err())
+	case p.cell.OutOfMemory() && p.cell.StayedWithinLimit():
+		return "it was killed within its own limit, because its node ran out of memory for apps"
 	case p.cell.OutOfMemory():
 		return fmt.Sprintf("it passed its memory limit of %d MiB and was killed", p.Limits.MemoryBytes>>20)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/known"
 )
 
 func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
@@ -28,4 +30,9 @@ func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
 	require.False(t, s.mustWaitForMemory("lone"))
 	require.False(t, s.PromiseMemory("other", 8<<20))
 	require.True(t, s.mustWaitForMemory("lone"), "beside another")
+}
+
+func TestALoneAppMayUseWhatAnIdleNodeDoesNotNeed(t *testing.T) {
+	s := New(Options{FreeMemory: func() (int64, int64) { return 950 << 20, 1 << 30 }})
+	known.Bug(t, "small-node-kills-within-limit", func(t known.T) { require.Greater(t, s.TenantMemoryBytes(), int64(750<<20)) })
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,16 +41,20 @@ func TestNoCgroupServesASecondTenant(t *testing.T) {
 }
 
 func TestAllTenantsTogetherLeaveMemoryToTheNode(t *testing.T) {
-	f, err := New(Options{Logger: slog.Default(), Pace: pace.New(pace.Options{FreeMemory: func() (int64, int64) { return 4 << 30, 4 << 30 }})})
+	var total atomic.Int64
+	total.Store(4 << 30)
+	f, err := New(Options{Logger: slog.Default(), Pace: pace.New(pace.Options{FreeMemory: func() (int64, int64) { return total.Load(), total.Load() }})})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, f.Close()) }()
-	f.Fill()
 	file := "memory.limit_in_bytes"
 	if f.cgroups.layout.unified {
 		file = "memory.max"
 	}
-	require.Eventually(t, func() bool {
-		limit, _ := os.ReadFile(f.cgroups.whole.path("memory", file))
-		return string(limit) == fmt.Sprintln(4<<30-512<<20)
-	}, time.Minute, time.Millisecond)
+	for _, bytes := range []int64{4 << 30, 8 << 30} { // a running node is given more
+		total.Store(bytes)
+		require.Eventually(t, func() bool {
+			limit, _ := os.ReadFile(f.cgroups.whole.path("memory", file))
+			return string(limit) == fmt.Sprintln(bytes-512<<20)
+		}, time.Minute, 10*time.Millisecond)
+	}
 }

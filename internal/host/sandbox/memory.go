@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 )
@@ -20,4 +21,16 @@ func (c *Cell) ResidentBytes() int64 {
 	}
 	bytes, _ := c.cgroup.sumOfMemory("rss", "anon", "shmem")
 	return bytes
+}
+
+// StayedWithinLimit reports whether the cell is known never to have met its own limit on memory. A kill was then for the node's.
+func (c *Cell) StayedWithinLimit() bool {
+	if c.cgroup == nil {
+		return false
+	} else if c.cgroup.tree.layout.unified {
+		events, _ := os.ReadFile(c.cgroup.path("memory", "memory.events"))
+		return bytes.Contains(events, []byte("\nmax 0\n"))
+	}
+	count, _ := os.ReadFile(c.cgroup.path("memory", "memory.failcnt"))
+	return string(count) == "0\n"
 }

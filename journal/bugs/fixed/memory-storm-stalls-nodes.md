@@ -23,6 +23,6 @@ At first the older margins were taken off the tenants' room again. A tester show
 
 Admitting a wake by the stack's whole size was rejected: the same apps, asked seldom, all fit since they wake in a fraction of it.
 
-**Cost.** One app on a small node can have less: 683 MiB of 1 GiB, and 1.5 of 2. A large app can still be killed in such a storm, as the manual says.
+**Cost.** One app on a small node can have less: 683 MiB of 1 GiB, and 1.5 of 2. One whose `--memory` is more than that is killed there, and `deploy` does not warn of it. Its log says that the node ran out, where at first it blamed the app's limit. The limit follows the node's memory within 4 s. A large app can still be killed in such a storm, as the manual says.
 
 **Tests.** `TestAllTenantsTogetherLeaveMemoryToTheNode`, `TestWhatIsKeptForTheNodeIsNotFreeForWakes` and `TestALargeStackThatIsNeverIdleMakesRoomForThoseWhoWait`.
