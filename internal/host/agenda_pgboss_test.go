@@ -134,3 +134,14 @@ func TestTheJobsOfPGBossWaitWhileTheWorkersAreOff(t *testing.T) {
 	s.deploy(next.WithOff())
 	require.Equal(t, before, ask(all))
 }
+
+func TestABacklogThatTakesLongToPutOffFailsNoBoot(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	bossStack(s)(`INSERT INTO job (start_after) VALUES (now());
+		CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(21); RETURN NEW; END';
+		CREATE TRIGGER backlog BEFORE UPDATE ON job FOR EACH ROW EXECUTE FUNCTION slow()`)
+	s.spec.Release = s.spec.Release.WithOff(app.Working)
+	s.restart()
+	require.NoError(t, s.Ensure(s.context(), app.Web))
+}

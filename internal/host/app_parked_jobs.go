@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/service"
 )
+
+// parkingTimeout is enough for some 20 million jobs. A wait for a lock ends much sooner.
+const parkingTimeout = 10 * time.Minute
 
 // beforeServing keeps a pg-boss in the server from the jobs that wait while the workers are off, as a fork's are.
 func (a *appPart) beforeServing(ctx context.Context, proc *process) (done func(), err error) {
@@ -29,7 +33,7 @@ func (a *appPart) beforeServing(ctx context.Context, proc *process) (done func()
 
 // run runs SQL as the app.
 func (d *postgresPart) run(ctx context.Context, sql string) error {
-	ctx, cancel := context.WithTimeout(ctx, queuesTimeout)
+	ctx, cancel := context.WithTimeout(ctx, parkingTimeout)
 	defer cancel()
 	proc, err := d.ensure(ctx)
 	if err != nil {
