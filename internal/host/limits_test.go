@@ -120,7 +120,7 @@ func TestAChildThatPassesTheMemoryLimitEndsTheApp(t *testing.T) {
 func TestTheKernelKillsATenantBeforeTheNode(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
-	require.Contains(t, s.mustRun("cat /proc/self/oom_score_adj"), "1000")
+	require.Contains(t, s.mustRun("cat /proc/self/oom_score_adj"), "500")
 }
 
 func TestTheFirstSealAfterABootExpectsMemoryOfTheWake(t *testing.T) {

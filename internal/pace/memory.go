@@ -27,7 +27,7 @@ const tenantSlackBytes = 24 << 20
 type memoryGauge struct {
 	root    string
 	cgroups func() []memoryCgroup
-	// beyondTenants is the part of free that the tenants cannot have.
+	// beyondTenants is the part of free that several tenants are not to grow into.
 	beyondTenants atomic.Int64
 
 	mu          sync.Mutex // guards the fields below
@@ -104,7 +104,7 @@ func (g *memoryGauge) read() (free, total int64) {
 		if left, limit := g.tenants.room(); limit > 0 {
 			// Callers keep a share free for the node, which the tenants' limit has done already.
 			free = min(free, left+max(total/reclaimBelowShare-tenantSlackBytes, 0))
-			g.beyondTenants.Store(max(free-left, 0))
+			g.beyondTenants.Store(max(free-left+keptBytes(total, pacedShare)-keptBytes(total, hardShare), 0))
 		}
 	}
 	g.readAt, g.free, g.total = time.Now(), free, total
@@ -140,8 +140,13 @@ func (s *Scheduler) TenantMemoryBytes() int64 {
 		return 0
 	}
 	total := s.MemoryBytes()
-	return total - min(total/3, mostKeptBytes)
+	return total - keptBytes(total, hardShare)
 }
+
+// The kernel keeps the smaller share for the node. While several stacks grow, pacing keeps the larger, and can do so without a kill.
+const hardShare, pacedShare = 7, 3
+
+func keptBytes(total, share int64) int64 { return min(total/share, mostKeptBytes) }
 
 // WatchTenants names the cgroup that holds them to TenantMemoryBytes. What is left of that then bounds what is free.
 func (s *Scheduler) WatchTenants(dir string, unified bool) {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/known"
 )
 
 func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
@@ -24,7 +22,7 @@ func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
 	s.gauge = newMemoryGauge(root)
 	s.freeMemory = s.gauge.read
 	s.WatchTenants(filepath.Join(root, "tree"), true)
-	require.EqualValues(t, 1<<30, s.TenantMemoryBytes())
+	require.EqualValues(t, 3<<29-3<<29/7, s.TenantMemoryBytes())
 	require.Zero(t, s.Shortfall(), "the node's share is not kept twice")
 	s.growth.add("lone", 100<<20)
 	require.False(t, s.mustWaitForMemory("lone"))
@@ -34,5 +32,5 @@ func TestWhatIsKeptForTheNodeIsNotFreeForWakes(t *testing.T) {
 
 func TestALoneAppMayUseWhatAnIdleNodeDoesNotNeed(t *testing.T) {
 	s := New(Options{FreeMemory: func() (int64, int64) { return 950 << 20, 1 << 30 }})
-	known.Bug(t, "small-node-kills-within-limit", func(t known.T) { require.Greater(t, s.TenantMemoryBytes(), int64(750<<20)) })
+	require.Greater(t, s.TenantMemoryBytes(), int64(850<<20))
 }

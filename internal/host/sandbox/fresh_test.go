@@ -58,3 +58,26 @@ func TestAllTenantsTogetherLeaveMemoryToTheNode(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 	}
 }
+
+func TestABuildIsKilledBeforeAnApp(t *testing.T) {
+	f, err := New(Options{Logger: slog.Default()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, f.Close()) }()
+	scoreOf := func(isBuild bool) (score int) {
+		box, err := f.Take()
+		require.NoError(t, err)
+		defer box.Close()
+		if isBuild {
+			defer box.Yield()()
+		}
+		cell, err := box.Claim(Tenant{UID: 1, User: "app"})
+		require.NoError(t, err)
+		defer cell.Close()
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", cell.Init.PID()))
+		_, err = fmt.Sscan(string(text), &score)
+		require.NoError(t, err)
+		return score
+	}
+	require.Positive(t, scoreOf(false))
+	require.Greater(t, scoreOf(true), scoreOf(false))
+}

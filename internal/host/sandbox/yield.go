@@ -3,6 +3,7 @@ package sandbox
 // Yield is for bulk work. Until its result is called, the box gets the processors only when others leave
 // them idle, and the node does not blame a busy disk for being slow.
 func (b *Box) Yield() (restore func()) {
+	b.yields.Store(true)
 	done, g := b.factory.opts.Pace.Unpaced(), b.cgroup
 	if g == nil || g.tree.noCPU {
 		return done
