@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/service"
+	"tidewell/internal/known"
 )
 
 func TestAJobThatRQGetsAfterTheLastLookWakesItsStackAtOnce(t *testing.T) {
@@ -205,4 +207,20 @@ func TestBeatsScheduleIsAskedForWithTheDefaults(t *testing.T) {
 		outlook, err := s.cache.readQueues(s.context(), queues.Workers{PortOwners: unknownOwners, Titles: s.web.current().titles})
 		return err == nil && strings.Contains(outlook.Unforeseen, "Celery's beat")
 	})
+}
+
+func TestADeployGivesBackWhatTheOldCeleryWorkersHeld(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.plant("ZADD unacked_index 1000000000 before") // a worker that begins to stop takes its binding away
+	request, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	s.deploy(s.releaseWith(app.Celery))
+	require.NoError(t, s.redis("ZADD", "unacked_index", float64(time.Now().UnixMilli()+1)/1000, "meanwhile").Err())
+	require.NoError(t, request.Close())
+	eventually(t, "the worker runs", s.workerHasBegun)
+	claimed := func(task string) any { return s.redis("ZSCORE", "unacked_index", task).Val() }
+	require.InDelta(t, 1, claimed("before"), 0)
+	meanwhile := claimed("meanwhile")
+	known.Bug(t, "killed-celery-worker-strands-tasks", func(t known.T) { assert.InDelta(t, 1, meanwhile, 0) })
 }

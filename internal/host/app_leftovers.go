@@ -23,7 +23,7 @@ func (a *appPart) startWorkersOnceUnlocked(proc *process) bool {
 	uses := func(queue string) bool {
 		return slices.ContainsFunc(in.release.Schedulers, func(library string) bool { return app.QueueOf(library) == queue })
 	}
-	hasRQ, hasCelery := uses(app.RQ), uses(app.Celery) && len(a.oldVersions()) == 0 // those give their tasks back themselves
+	hasRQ, hasCelery := uses(app.RQ), uses(app.Celery) // whose old workers give no task back if they are killed
 	if len(proc.Workers) == 0 || !hasRQ && !hasCelery {
 		return false
 	}

@@ -104,7 +104,7 @@ func (h Heir) ExpireCeleryClaims(ctx context.Context, access cacheconn.Access) (
 	const claimTimes, atOnce = "unacked_index", 1000
 	older := &redis.ZRangeBy{Min: "(1", Max: strconv.FormatFloat(float64(h.Made.UnixMilli())/1000, 'f', 3, 64), Count: atOnce}
 	err := eachDatabase(ctx, access, func(cache *redis.Client, _ int) error {
-		if found, err := cache.Exists(ctx, celeryWorkers, claimTimes).Result(); err != nil || found < 2 {
+		if found, err := cache.Exists(ctx, claimTimes).Result(); err != nil || found == 0 {
 			return err
 		} else if alone, err := h.becomesAlone(ctx, cache); err != nil || !alone {
 			return err
