@@ -20,9 +20,9 @@ They ran each script against `3674944e` too, which tells a new bug from a gap. N
 | Jobs, and the repairs above | `3e0e18c3` | [Our advice for a cron line dropped half of it](../bugs/fixed/cron-comment-makes-command.md) | Yes | Fixed |
 | | | [A caching client slows each wake](../bugs/open/tracking-client-slows-wake.md) | Yes | Open |
 | | | [A backlog of pg-boss failed a fork](../bugs/fixed/boss-backlog-fails-fork.md) | Yes | Fixed, but it is slow |
-| | | CELERY | No | NOW |
+| | | [A killed Celery worker strands its tasks](../bugs/open/killed-celery-worker-strands-tasks.md) | No | Fixed for a deploy, and otherwise open |
 | Memory and drafts | `3e0e18c3` | [Held-back output](../bugs/fixed/output-escapes-cpus.md) made a job look idle, and an app lose its memory | Yes | Fixed |
-| | | On a node of 1 GiB, [the room that is kept for the node](../bugs/fixed/memory-storm-stalls-nodes.md) stalled a lone app, had a build kill its neighbour, and was named as an app's own limit | Yes | MEMORY |
+| | | On a node of 1 GiB, [the room that is kept for the node](../bugs/fixed/memory-storm-stalls-nodes.md) stalled a lone app, had a build kill its neighbour, and [was named as an app's own limit](../bugs/fixed/small-node-kills-within-limit.md) | Yes | Fixed |
 
 ## What it teaches
 

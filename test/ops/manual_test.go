@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,8 +30,8 @@ func commandsOf(t *testing.T, page string) string {
 }
 
 // follow runs commands in a folder, stops at the first that fails, and returns all that they printed.
-func follow(t *testing.T, commands, folder string, env []string) string {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Patience)
+func follow(t *testing.T, limit time.Duration, commands, folder string, env []string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-euc", commands)
 	shell.Dir, shell.Env, shell.SysProcAttr = folder, env, &syscall.SysProcAttr{Setpgid: true}
@@ -64,7 +65,7 @@ func followInACheckout(t *testing.T, page string) string {
 		":8080/", ":$PORT/", ":8081/", ":$((PORT + 1))/",
 	).Replace(commandsOf(t, page))
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "MAKEFLAGS=") })
-	return follow(t, commands, checkout, append(env,
+	return follow(t, 3*harness.Patience, commands, checkout, append(env,
 		fmt.Sprint("PORT=", port), "CURL_HOME="+checkout, "TIDEWELL_RUN_DIR="+checkout, "TIDEWELL_API=", "TIDEWELL_TOKEN="))
 }
 
@@ -82,7 +83,7 @@ func TestTheTutorialsCommandsLeadFromADeployToARewind(t *testing.T) {
 func TestTheManualsCommandsLeadFromSignUpToSuspension(t *testing.T) {
 	t.Parallel()
 	c, folder := harness.Start(t, harness.Options{}), serverFolder(t)
-	said := follow(t, commandsOf(t, "docs/accounts.md"), folder, append(c.Command().Env, "PATH="+filepath.Dir(c.Binary)+":"+os.Getenv("PATH")))
+	said := follow(t, harness.Patience, commandsOf(t, "docs/accounts.md"), folder, append(c.Command().Env, "PATH="+filepath.Dir(c.Binary)+":"+os.Getenv("PATH")))
 
 	require.Regexp(t, `(?s)\nshop +\d.*\nshop-pr-1 +\d[^\n]*Z\n\(total\).*acme is suspended.*acme is active.*acme/alice [^\n]* shop-pr-1 +destroy.*\(cluster\) [^\n]* suspend-account`, said)
 	bills, err := filepath.Glob(filepath.Join(folder, "acme-20??-??-01.csv"))

@@ -127,6 +127,7 @@ func TestABodyThatReadsAsARequestIsTheLastOnItsConnection(t *testing.T) {
 			"\r\n\xa0post\thttp://a/cron\n" + forged:                    true,
 			strings.Repeat(" ", 5000) + "GET /cron\n" + forged:          true,
 			"{} the app reads this far:GET /cron HTTP/1.1\r\n" + forged: true,
+			"OPTIONS * HTTP/1.1\nHost: a\n\nGET /cron\n" + forged:       true,
 			"name=a&text=GET+/":                                         false,
 			"SELECT * FROM orders":                                      false,
 			"plain words":                                               false,

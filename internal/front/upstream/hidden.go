@@ -11,13 +11,13 @@ import (
 // openingWait is how long the end of a head waits for its body to show how it begins.
 const openingWait = time.Second
 
-// What the most lenient servers take for a request line, up to the start of its target. The target * leads to no route, and follows SELECT.
+// What the most lenient servers take for a request line, up to the start of its target. The target * follows SELECT too, so it needs its version.
 const blank, method = `[\t-\r\x1c- \x{85}\x{a0}]`, `[A-Za-z_-]{1,24}`
 
 var (
-	requestStart = regexp.MustCompile(`^` + blank + `*` + method + blank + `+(/|(?i:https?:))`)
+	requestStart = regexp.MustCompile(`^` + blank + `*` + method + blank + `+(/|(?i:https?:|\*` + blank + `+http/))`)
 	// undecided matches what more bytes could still make a requestStart.
-	undecided = regexp.MustCompile(`^` + blank + `*(` + method + `(` + blank + `+(?i:h|ht|htt|https?)?)?)?$`)
+	undecided = regexp.MustCompile(`^` + blank + `*(` + method + `(` + blank + `+(\*` + blank + `*)?(?i:h|ht|htt|https?)?)?)?$`)
 )
 
 // latin1 reads each byte as one character, as servers read a request line.

@@ -56,13 +56,14 @@ func (f *shareRun) awaitSleeper(ctx context.Context, s *stack, home string) erro
 }
 
 // bringBack lets each node keep its share. A sleeper stays where the cluster has put it if its first home
-// has lost the replica, or refuses the images. It is then one more wake for its new home.
+// has lost the replica, or refuses the images. It is then one more wake for its new home, and a refusal costs the run its verdict.
 func (f *shareRun) bringBack(ctx context.Context, s *stack, home string) error {
 	if s.home == home || !slices.Contains(s.replicas, home) {
 		return nil
 	}
 	if err := insist(ctx, func() error { return f.api.Move(ctx, s.name, home) }); err != nil {
 		f.report.AddNote(fmt.Sprintf("%s was not moved back to %s: %v", s.name, home, err))
+		f.report.AddUnfit("a sleeper's first home refused it")
 		return f.locate(ctx, s)
 	}
 	s.home = home

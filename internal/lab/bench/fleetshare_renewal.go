@@ -89,7 +89,7 @@ func (f *shareRun) renew(ctx context.Context) error {
 	f.say("libc is updated: waiting for the renewal of %d stacks", len(stacks))
 	if err := forAll(indexes(len(stacks)), len(stacks), func(i int) error { return f.awaitRenewal(ctx, stacks[i], epochs[i]) }); err != nil {
 		f.say("%v", err)
-		f.report.Terms.Unfit = append(f.report.Terms.Unfit, "a stack was not renewed")
+		f.report.AddUnfit("a stack was not renewed")
 	}
 	f.report.AddFigure("the renewal of a machine's stacks", "s", time.Since(at).Seconds())
 	for _, s := range f.sleepers {

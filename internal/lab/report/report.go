@@ -120,6 +120,15 @@ func (r *Report) AddFigure(name, unit string, values ...float64) {
 	r.Figures[i].Values = append(r.Figures[i].Values, values...)
 }
 
+// AddUnfit gives a reason for which the run gets no verdict.
+func (r *Report) AddUnfit(reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.Terms.Unfit, reason) {
+		r.Terms.Unfit = append(r.Terms.Unfit, reason)
+	}
+}
+
 // AddNote records a condition of the run, once.
 func (r *Report) AddNote(note string) {
 	r.mu.Lock()

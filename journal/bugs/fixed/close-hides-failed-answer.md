@@ -8,7 +8,7 @@ Status: fixed. Rank B.
 
 **Fix.** Only a body that reads as a request gets that header, whatever its size. The rule for small ones guarded nothing more, since a sender could always pad a body past it. It had been [narrowed twice](unread-form-cuts-response.md) for cut answers before, and is now gone.
 
-A second tester, a model, showed the same with a posted `SELECT * FROM`, so `*` no longer counts as a target.
+A second tester, a model, showed the same with a posted `SELECT * FROM`, so `*` counts as a target only before a version. At first it did not count at all, and a second reader saw that `OPTIONS *` with bare line feeds then hid a request.
 
 **Left.** A body that begins with a word and a path, such as `see /help`, still gets the header.
 

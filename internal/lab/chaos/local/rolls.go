@@ -130,7 +130,10 @@ func (s *strike) idOf(ctx context.Context, n *node) (string, error) {
 func checkVotesInNone(dir, other string) error {
 	logs, err := filepath.Glob(filepath.Join(dir, "groups", "*", wal.FileName))
 	for _, path := range logs {
-		log, _ := wal.Read(disk.OS{}, filepath.Dir(path)) // one that is being written still gives its members
+		log, err := wal.Read(disk.OS{}, filepath.Dir(path)) // one that is being written still gives its members
+		if err != nil && len(log.Members.Voters) == 0 && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		if slices.ContainsFunc(slices.Concat(log.Members.Voters, log.Members.Outgoing), func(id peer.ID) bool { return id.String() == other }) {
 			return fmt.Errorf("both hold %s", filepath.Base(filepath.Dir(path)))
 		}
