@@ -217,6 +217,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [full-storm-of-6a19c98b](runs/full-storm-of-6a19c98b.md) | The slowest wakes of three runs took 371, 417 and 454 ms, against the release's 1,411, 1,052 and 1,072. That is too few wakes for a p99. |
 | Tests and measurements | [full-storm-of-b413d424](runs/full-storm-of-b413d424.md) | No wake of 84 took over 500 ms, against 11 at `53947997`. That is two pairs, and too few for a p99. |
 | Tests and measurements | [full-storm-of-c1282c40](runs/full-storm-of-c1282c40.md) | Late wakes fell from 20 to 7 of 126, and late next requests from 33 to none. The target is still missed, and the first full-size run of `fleet-share` failed. |
+| Tests and measurements | [full-storm-of-fc916a87](runs/full-storm-of-fc916a87.md) | The fixes did not slow the wake, and every answer was right. The better tail may be only the host's steal. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
 | Tests and measurements | [long-tests-again](runs/long-tests-again.md) | No loss and no wrong answer was reported, but seven tests failed on a swamped machine. All have passed since, two of them after a change. |
@@ -232,6 +233,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes. |
+| Tests and measurements | [second-reading-since-3674944e](runs/second-reading-since-3674944e.md) | A model that wrote none of the changes found four that were less strict. All four are undone. |
 | Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
@@ -246,6 +248,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [testers-of-bcf0f1e4](runs/testers-of-bcf0f1e4.md) | Three testers, all models, wrote 24 scripts that showed 22 bugs. Four had come with that commit's own fixes, among them a frozen node and a lost file. |
 | Tests and measurements | [testers-of-cc730220](runs/testers-of-cc730220.md) | Models who wrote none of the code tried the new rules for sites, deploys and timed work. Most finds were the fixes' own regressions. |
 | Tests and measurements | [testers-of-maintenance](runs/testers-of-maintenance.md) | A model that wrote none of the code read it and tried it on real nodes. No confirmed write was lost; the finds were at the edges of a demotion. |
+| Tests and measurements | [testers-of-the-fixes](runs/testers-of-the-fixes.md) | Models that wrote none of the code read the fixes and tried them on real nodes for half an hour each. Most of what they found was new, and one find lost data. |
 | Tests and measurements | [three-unseen-apps](runs/three-unseen-apps.md) | Parse Server, MediaWiki and Tryton wake on new routes with no fault on the disk. They are held for about 100 ms, and the rest is mostly their own work. Stands: yes. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [variety-of-d6f80b0b](runs/variety-of-d6f80b0b.md) | Over 13 kinds of app the median wake is 0.85 to 0.91 of the release's, and 4 of 117 wakes took over 500 ms, against 7. The target of the time awake plus 300 ms is missed in two runs of three. Stands: yes. |
@@ -300,6 +303,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
+| [killed-celery-worker-strands-tasks](bugs/open/killed-celery-worker-strands-tasks.md) | C | The tasks that a killed Celery worker held can wait for an hour. | partly fixed |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
@@ -324,6 +328,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | C | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
+| [tracking-client-slows-wake](bugs/open/tracking-client-slows-wake.md) | C | An app whose Redis client caches keys can take over 500 ms to wake, if Redis has some 500,000 keys and one of them has an expiry. | open |
 | [tunnel-speaks-no-tls](bugs/open/tunnel-speaks-no-tls.md) | C | A tunnel's local port refuses a client with `sslmode=require`. | open |
 | [upload-pins-hung-home](bugs/open/upload-pins-hung-home.md) | C | If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 15 s or more. | partly fixed |
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
@@ -429,6 +434,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [old-disk-refills-former-partner](bugs/fixed/old-disk-refills-former-partner.md) | A | A replica on an old disk gives a copy to a node that has left its group, which later vouches for it, and acknowledged writes are lost. | fixed |
 | [old-file-removal-rolled-back](bugs/fixed/old-file-removal-rolled-back.md) | A | A takeover brought back a file that was synced before a sleep and removed after it. | fixed |
 | [old-members-revive](bugs/fixed/old-members-revive.md) | A | An old disk and a former member that returns could serve old rows, and displace the newer replicas. | fixed |
+| [old-release-boots-after-migration](bugs/fixed/old-release-boots-after-migration.md) | A | A deploy could boot the old release after the migration, so an app that fits its schema to its models as it boots dropped what the migration had added. | fixed |
 | [open-file-replaced-in-overlap](bugs/fixed/open-file-replaced-in-overlap.md) | A | With `--overlap`, a deploy replaces a persisted file that the running version holds open, whose writes are then lost. | fixed |
 | [opened-copy-expires](bugs/fixed/opened-copy-expires.md) | A | A copy that `forks open` had saved was destroyed by its fork's `--ttl`. | fixed |
 | [persisted-file-replaced-as-it-opens](bugs/fixed/persisted-file-replaced-as-it-opens.md) | A | With `--overlap`, a deploy could replace a persisted file just as the old version opened it. | fixed |
@@ -726,6 +732,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [site-serves-damaged-file](bugs/fixed/site-serves-damaged-file.md) | B | A site's replica served damaged files with 200, and lost ones as 404. | fixed |
 | [site-usage-dropped-in-orderly-steps](bugs/fixed/site-usage-dropped-in-orderly-steps.md) | B | A restart, a drain or a stop of all nodes dropped a site's requests from its bill. | fixed |
 | [sleep-acts-as-sigstop](bugs/fixed/sleep-acts-as-sigstop.md) | B | A loop makes up its ticks, a timeout overtakes its answer, and a copy between files comes back short. | closed |
+| [small-node-kills-within-limit](bugs/fixed/small-node-kills-within-limit.md) | B | The memory that a small node kept for itself got apps killed while a third of it was unused. | fixed |
 | [small-state-dropped](bugs/fixed/small-state-dropped.md) | B | A sleep silently dropped empty packets, a UDP error, multicast groups, socket filters and a folder's attributes. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
@@ -861,6 +868,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [bad-port-is-ignored](bugs/fixed/bad-port-is-ignored.md) | C | `PORT=70000` or `PORT=abc` was accepted and ignored. | fixed |
 | [blocked-job-frozen](bugs/fixed/blocked-job-frozen.md) | C | A BullMQ job that blocked its worker for over two minutes was frozen, with no wake. | fixed |
 | [boot-ahead-waits-for-renewals](bugs/fixed/boot-ahead-waits-for-renewals.md) | C | After a crash, boots ahead of visitors wait until the node's renewals have ended. | fixed |
+| [boss-backlog-fails-fork](bugs/fixed/boss-backlog-fails-fork.md) | C | A fork of an app with a million waiting pg-boss jobs failed to boot. | fixed |
 | [broken-off-handshakes](bugs/fixed/broken-off-handshakes.md) | C | Quick refusals could each cost a handshake that was broken off. | fixed |
 | [build-hides-bytes](bugs/fixed/build-hides-bytes.md) | C | A build passed `--disk` with files that it had deleted, or with room reserved past their ends. | fixed |
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |

@@ -33,6 +33,6 @@ It read every hunk with removed lines up to `9b5a014c`, and three earlier change
 - A sleeper that its first home refuses costs a run of `fleet-share` its verdict.
 - A log that cannot be read fails the check of a roll.
 
-## Not read
+## Later changes
 
-The changes after `9b5a014c`: the tenants' share of a node's memory in `pace`, their score for the kernel's killer, and the test of Celery's leftovers.
+Another model, which wrote neither, read two more. The tenants' score for the kernel's killer went from 1000 to 500, and their share of a node from two thirds to six sevenths. Both tests follow [a fix](../bugs/fixed/small-node-kills-within-limit.md), and assert the new value exactly.
