@@ -205,6 +205,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [figures-before-the-policy](runs/figures-before-the-policy.md) | The manual's figures up to `c14f7b6`, with CRIU's. |
 | Tests and measurements | [figures-of-68dcb90](runs/figures-of-68dcb90.md) | The last runs of all scenarios, on one, three and four machines, beside `c14f7b6`; most targets were missed. |
 | Tests and measurements | [figures-of-bd82166c](runs/figures-of-bd82166c.md) | At full size the mixed storm misses 500 ms: its p99 is 965 against `193cba1`'s 908, and one run refused 20 next requests. Its p50 and p90 are about a quarter lower. With large heaps alone, a fifth of the wakes miss it. Stands: yes. |
+| Tests and measurements | [finds-at-8716d05b](runs/finds-at-8716d05b.md) | 80 of the 81 scripts that were run again say "right", and one could not run. The 14 scripts of the limits were run only by the author of their fixes. |
 | Tests and measurements | [finds-at-fc8ec4ca](runs/finds-at-fc8ec4ca.md) | Of 360 scripts 347 say "right", 14 of them only at a later try. Eleven are outdated, and two report what is known and allowed. None shows a new loss, leak or wrong answer. |
 | Tests and measurements | [fleet-on-old-terms](runs/fleet-on-old-terms.md) | No write was lost in either of two runs, and repair was in time. The second fell short by one slow wake. |
 | Tests and measurements | [fleet-questions](runs/fleet-questions.md) | What one machine cannot say of the fleet, and the smallest set of machines for each question. |
