@@ -117,3 +117,12 @@ In `TestADemotedVoterStandsInForOneThatIsRemoved`, one of a node's groups never 
 Both are mended: [the demotion](../../design/reboot-beside-dead-node.md#a-demotion-that-is-cut-short) and [the replica that was behind](slow-takeover.md#a-replica-that-waits-for-a-copy). What the silent stack itself waited for is not known; a later failure of the same shape was [the kernel's cgroup lock](../../design/cgroup-lock.md).
 
 **Beside other work, at loads of 190 to 290,** five tests failed once each. `TestChoresHoldBesideFullAndDamagedDisks` and `TestNothingFailsBetweenOrDuringOrderlyRestarts` were starved for up to 29 s at a time by compilers, and had boots and 502s. `TestPromisesHoldUnderFaultsOfDisks`, `TestPointsAndRewindsHoldUnderFaults` and `TestReadsThatHangOnTheHome` missed the 10 s of a takeover while that lock was crowded. No write was lost in the four chaos runs.
+
+## A disk that stood still
+
+Of three whole runs with the same chaos tests, one failed three tests within a minute, on code that had just passed. No limit was changed.
+
+- `TestNothingFailsBetweenOrDuringOrderlyRestarts` and `TestMarksSequencesAndTheArchiveOutlastAShortDisk` had requests wait for up to 27 s. The record shows the machine's one disk standing still for 26 s, with idle processors, and tests of all three lanes waited too.
+  It began 3 s after one package of tests had ended and the next had begun. Whether their deletions or the machine's host caused it is not known. Starvation excuses only 10 s, so such a stall fails the run.
+- `TestThrottledDiskOnTheHome` took 12.5 s of its 10. With a log of each sample, eight runs beside compilers took 5.9 to 9.3 s. In the one that we read, each wait of the node for a processor of over 50 ms had counted its 4 s of patience down again, at twice the rate. The node's own bulk work played no part.
+  `3674944e` has the same rule. Eight more runs took 4.9 to 5.3 s, and eight of `3674944e` 4.9 to 6.1 s. Not tried yet: a starved sample could leave the count as it is. That may cost starved nodes more boots.
