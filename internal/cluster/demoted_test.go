@@ -220,7 +220,7 @@ func TestAFullDiskIsNotOutlivedWithAnHeirThatHasNoRoom(t *testing.T) {
 		require.Equal(c, []seats.Disk{seats.Failed, seats.Behind}, []seats.Disk{nodes[0].Seats(full.id()).Disk, nodes[0].Seats(absent).Disk})
 	})
 	tick := nodes[0].Repair.Tick
-	require.Never(t, func() bool {
+	never(t, func() bool {
 		members, _ := nodes[0].Groups.Members(id)
 		return !slices.Contains(members.Voters, full.id())
 	}, 30*tick, tick)

@@ -153,7 +153,7 @@ func TestADemotedVoterInAnOutageIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {
 	nodes[0].stop()
 	nodes[3].stop()
 	nodes[1].awaitLearner(id, lost)
-	require.Never(t, func() bool {
+	never(t, func() bool {
 		members, _ := nodes[1].Groups.Members(id)
 		return len(members.Voters) != 2 || !slices.Equal(members.Learners, []peer.ID{lost})
 	}, 3*time.Second, 50*time.Millisecond)

@@ -71,7 +71,7 @@ func TestAZoneIsWaitedForUntilTheOperatorGivesItUp(t *testing.T) {
 	survivors := []*node{nodes[1], nodes[2], nodes[4], nodes[5]}
 
 	requireOnly(survivors) // shards do not wait, so repair has seen the nodes as lost
-	require.Never(t, func() bool {
+	never(t, func() bool {
 		members, _ := nodes[1].Groups.Members(directory.GroupID(shop.ID))
 		return members.Index > 1
 	}, 3*time.Second, 50*time.Millisecond)

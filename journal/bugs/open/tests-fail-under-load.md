@@ -126,3 +126,6 @@ Of three whole runs with the same chaos tests, one failed three tests within a m
   It began 3 s after one package of tests had ended and the next had begun. Whether their deletions or the machine's host caused it is not known. Starvation excuses only 10 s, so such a stall fails the run.
 - `TestThrottledDiskOnTheHome` took 12.5 s of its 10. With a log of each sample, eight runs beside compilers took 5.9 to 9.3 s. In the one that we read, each wait of the node for a processor of over 50 ms had counted its 4 s of patience down again, at twice the rate. The node's own bulk work played no part.
   `3674944e` has the same rule. Eight more runs took 4.9 to 5.3 s, and eight of `3674944e` 4.9 to 6.1 s. Not tried yet: a starved sample could leave the count as it is. That may cost starved nodes more boots.
+
+In the next whole run, the race detector failed `TestAFullDiskIsNotOutlivedWithAnHeirThatHasNoRoom` and the five tests beside it. The race was the test's: `require.Never` does not wait for its last check, which read a node that was being stopped.
+The three tests of `internal/cluster` that read nodes so now make the same checks, for as long, in their own goroutine.
