@@ -31,6 +31,7 @@ type FleetShare struct {
 	Registered  int           `group:"Fleet share" default:"120" help:"Each node's apps that never start."`
 	RenewWithin time.Duration `group:"Fleet share" default:"3m" help:"The nodes' flag."`
 	CutOff      bool          `group:"Fleet share" negatable:"" help:"End with one more round, reported apart, in which a node is paused."`
+	Rush        []int         `group:"Fleet share" placeholder:"TIMES" help:"After the rounds, wake each sleeper so many times a --window: for one window, then in a renewal, and then with a node paused too. It needs a short --idle."`
 	Machines    []string      `group:"Fleet share" placeholder:"HOST" help:"Run one node on each of these, by giving each the same command and token. The first three are the seeds."`
 	Host        string        `group:"Fleet share" help:"Which of them this is."`
 	Port        int           `group:"Fleet share" default:"4000" help:"The first of five ports that each of them uses."`
@@ -39,6 +40,8 @@ type FleetShare struct {
 func (c *Config) isFleetShare() bool {
 	return slices.Contains(c.Scenarios, report.FleetShare) || c.isRolling()
 }
+
+func (c *FleetShare) pausesANode() bool { return c.CutOff || len(c.Rush) > 0 }
 
 func (c *Config) validateFleetShare() error {
 	switch several := len(c.Machines) > 0 || c.Host != ""; {
@@ -50,10 +53,12 @@ func (c *Config) validateFleetShare() error {
 		return errors.New("fleet-share makes a new cluster, whose stacks sleep by themselves: leave out --api, --keep and --no-own-timer")
 	case c.Rounds < 1 || c.Awake < 0 || c.Registered < 0 || c.RenewWithin < time.Second:
 		return errors.New("use 1 or more for --rounds, 0 or more for --awake and --registered, and 1s or more for --renew-within")
-	case c.isRolling() && (c.Nodes < seedCount || c.Reboot < 0 || c.CutOff):
-		return errors.New("rolling needs three --nodes or more, 0s or more for --reboot, and no --cut-off")
-	case !several && c.CutOff && c.Nodes < seedCount:
-		return errors.New("--cut-off needs three --nodes or more")
+	case c.isRolling() && (c.Nodes < seedCount || c.Reboot < 0 || c.pausesANode()):
+		return errors.New("rolling needs three --nodes or more, 0s or more for --reboot, and no --cut-off or --rush")
+	case !several && c.pausesANode() && c.Nodes < seedCount:
+		return errors.New("--cut-off and --rush need three --nodes or more")
+	case slices.ContainsFunc(c.Rush, func(times int) bool { return times < 1 || c.Idle+c.Follow >= c.Window/time.Duration(times) }):
+		return errors.New("--rush: use 1 or more, and so few that --follow and --idle end between two wakes")
 	case !several:
 		return nil
 	case !slices.Contains(c.Machines, c.Host):
@@ -103,7 +108,7 @@ func (r *run) fleetShare(ctx context.Context) (err error) {
 		f.homes = []int{slices.IndexFunc(r.nodes, func(n client.Node) bool { return n.Name == r.Host })}
 		r.Seed += uint64(f.homes[0]) << 32
 		r.dice.reseed(^r.Seed)
-		if r.CutOff && r.Host == f.silentNode() {
+		if r.pausesANode() && r.Host == f.silentNode() {
 			r.api = client.New(r.addr(r.nodes[1].Name, apiPort), r.Token)
 		}
 		r.say("seed %d, which is --seed and this machine's place", r.Seed)
@@ -119,6 +124,11 @@ func (r *run) fleetShare(ctx context.Context) (err error) {
 	stop := f.startTraffic(ctx, f.visitAwake)
 	for round, timeIsUp := 0, r.timeIsUp(); round < r.Rounds && err == nil && !timeIsUp(); round++ {
 		err = f.playRound(ctx, round)
+	}
+	for _, times := range r.Rush {
+		if err == nil {
+			err = f.playRush(ctx, times)
+		}
 	}
 	if err == nil && r.CutOff {
 		err = f.playSilentRound(ctx)

@@ -107,7 +107,7 @@ func (f *shareRun) awaitRenewal(ctx context.Context, s *stack, formerEpoch uint6
 		if status, err := f.api.Status(ctx, s.name); err == nil && !status.HomeSilent {
 			if (wasOutdated || status.Epoch > formerEpoch) && !status.Outdated {
 				return nil
-			} else if parts := status.OutdatedParts; wasOutdated && (f.isRolling() || slices.Contains(f.awake, s)) && len(parts) > 0 && !slices.Contains(parts, app.Web) {
+			} else if wasOutdated && (f.isRolling() || slices.Contains(f.awake, s)) && onlyServers(status.OutdatedParts) {
 				return nil
 			}
 			wasOutdated = status.Outdated
@@ -115,3 +115,5 @@ func (f *shareRun) awaitRenewal(ctx context.Context, s *stack, formerEpoch uint6
 	}
 	return fmt.Errorf("%s was not renewed: %w", s.name, ctx.Err())
 }
+
+func onlyServers(parts []app.Part) bool { return len(parts) > 0 && !slices.Contains(parts, app.Web) }

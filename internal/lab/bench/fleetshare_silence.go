@@ -12,6 +12,17 @@ const silentSeries = "one node is silent"
 // silentNode is the one that --cut-off pauses. No client uses its API.
 func (f *shareRun) silentNode() string { return f.nodes[0].Name }
 
+// pauseSilentNode does nothing on the other machines.
+func (f *shareRun) pauseSilentNode() (resume func()) {
+	for _, n := range f.own.Nodes {
+		if n.Name == f.silentNode() {
+			n.Signal(syscall.SIGSTOP)
+			return func() { n.Signal(syscall.SIGCONT) }
+		}
+	}
+	return func() {}
+}
+
 // playSilentRound wakes all sleepers once more, while one node is paused. Clients avoid it, and follow Retry-After for its stacks.
 func (f *shareRun) playSilentRound(ctx context.Context) error {
 	unready, err := f.awaitSleepers(ctx)
@@ -28,12 +39,7 @@ func (f *shareRun) playSilentRound(ctx context.Context) error {
 	if err := sleepUntil(ctx, start); err != nil {
 		return err
 	}
-	for _, n := range f.own.Nodes {
-		if n.Name == f.silentNode() {
-			n.Signal(syscall.SIGSTOP)
-			defer n.Signal(syscall.SIGCONT)
-		}
-	}
+	defer f.pauseSilentNode()()
 	f.say("one more round, with %s silent", f.silentNode())
 	f.logged = append(f.logged, report.Span{From: start, To: start.Add(f.Window + f.Follow)})
 	err = each(ctx, plan, len(plan), func(ctx context.Context, a shareArrival) error {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ type steadyTraffic struct {
 type upset struct {
 	series string
 	avoid  string // a node not to enter through
+	// sparesOthers says that only a stack with a replica on that node may boot, although any may be renewed.
+	sparesOthers bool
 }
 
 // startTraffic returns a function that ends it, and waits for the last answers.
@@ -56,7 +59,8 @@ func (f *shareRun) startTraffic(ctx context.Context, send func(context.Context, 
 func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, due time.Time) {
 	how, otherSeries := request{due: due}, betweenSeries
 	if u := f.traffic.upset.Load(); u != nil {
-		how.mayBoot, how.avoid, otherSeries = true, u.avoid, u.series
+		how.mayBoot, how.mayBeRenewed = !u.sparesOthers || slices.Contains(s.replicas, u.avoid), true
+		how.avoid, otherSeries = u.avoid, u.series
 	}
 	sample := f.visit(ctx, s, v, how)
 	if f.traffic.sent.Add(1); !sample.IsSlow() {
