@@ -140,7 +140,7 @@ func New(opts Options) *Manager {
 	m.Keeper = standby.NewKeeper(m.ctx, standby.KeeperOptions{
 		Peers: m.Peers, Groups: m.Groups, Images: m.Runner, Copies: m.Standby, Logger: m.Logger, NoStandby: m.NoStandby, Platform: m.Platform,
 		RedisLoads: m.RedisLoads, LacksPostgres: m.lacksPostgres, Cramped: m.Cramped, DiskFree: m.DiskFree,
-		Peek: m.Peek, OtherReplicas: m.otherReplicas, HasLeft: m.hasLeft, IfAtRest: m.ifAtRest,
+		Peek: m.Peek, Confirmed: m.Confirmed, OtherReplicas: m.otherReplicas, HasLeft: m.hasLeft, IfAtRest: m.ifAtRest,
 	})
 	peer.Handle(m.Peers, locateCall, func(ctx context.Context, _ peer.ID, ask Ask) (Answer, error) { return m.Locate(ctx, ask) })
 	peer.Handle(m.Peers, relayCall, m.serveRelay)

@@ -19,6 +19,11 @@ func Prune(dir string, opts Options, keep ...Ref) error {
 	})
 }
 
+// Drop is Prune for all but the images with these names.
+func Drop(dir string, opts Options, names []string) error {
+	return prune(dir, opts, func(name string) bool { return !slices.Contains(names, name) })
+}
+
 func prune(dir string, opts Options, keep func(name string) bool) error {
 	f, err := openFolder(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -49,6 +54,16 @@ func List(dir string) (Listing, error) {
 		err = nil
 	}
 	return Listing{dir, entries}, err
+}
+
+// Names lists the images that were complete.
+func (l Listing) Names() (names []string) {
+	for _, e := range l.entries {
+		if name, isImage := strings.CutSuffix(e.Name(), manifestSuffix); isImage {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // Discard removes what an image has added since the listing. Nobody may have opened that image; others may be in use.

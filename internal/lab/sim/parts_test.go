@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/lab/sim"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
+	"tidewell/internal/stack/standby"
 	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"
 )
@@ -98,6 +99,12 @@ func (r *runner) Remove(app.ID) error {
 func (*runner) Compact(context.Context, app.ID, host.Sealed) error        { return nil }
 func (*runner) Ensure(context.Context, string, []peer.ID) (string, error) { return "bundle", nil }
 func (*runner) SizeOfAll([]string) int64                                  { return 0 }
+
+// ListOn and DropOn keep everything, as Prune does.
+func (*runner) ListOn(context.Context, app.ID, peer.ID) (standby.Held, error) {
+	return standby.Held{}, nil
+}
+func (*runner) DropOn(context.Context, standby.Held, peer.ID) error { return nil }
 
 func (*runner) FetchBlock(context.Context, app.ID, app.Part, image.Ref, image.BlockID, []peer.ID) ([]byte, error) {
 	return nil, errors.ErrUnsupported

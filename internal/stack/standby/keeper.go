@@ -29,6 +29,8 @@ type Images interface {
 type Copies interface {
 	Push(ctx context.Context, id app.ID, sealed host.Sealed, to peer.ID) error
 	Compact(ctx context.Context, id app.ID, sealed host.Sealed) error
+	ListOn(ctx context.Context, id app.ID, node peer.ID) (Held, error)
+	DropOn(ctx context.Context, spent Held, node peer.ID) error
 }
 
 // KeeperOptions connects a Keeper to its node, and to the stacks' life cycle there.
@@ -52,6 +54,7 @@ type KeeperOptions struct {
 	RedisLoads func(ctx context.Context, format string) (bool, error)
 
 	Peek          func(app.ID) (ledger.Hint, error)
+	Confirmed     func(context.Context, app.ID) (ledger.State, error)
 	OtherReplicas func(app.ID) []peer.ID
 	// HasLeft reports whether the stack neither runs here nor may start here.
 	HasLeft func(app.ID) bool
@@ -183,6 +186,7 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upk
 			err = k.PushToStandby(context.WithValue(ctx, spareKey{}, !k.HasLeft(id)), id, state)
 		}
 		if close(job.copied); !k.HasLeft(id) {
+			k.seeToOthers(ctx, id, state)
 			err = errors.Join(err, k.Copies.Compact(ctx, id, state.Sealed))
 		}
 		if err != nil && ctx.Err() == nil {
@@ -193,6 +197,16 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upk
 		close(job.done)
 	})
 	return job
+}
+
+// seeToOthers follows a copy to the standby. Without one, the others' earlier images may yet spare most of it.
+func (k *Keeper) seeToOthers(ctx context.Context, id app.ID, state ledger.State) {
+	standby := k.StandbyOf(id, state)
+	for _, node := range k.OtherReplicas(id) {
+		if standby != 0 && node != standby {
+			k.dropSpent(ctx, id, state.Sealed, node)
+		}
+	}
 }
 
 func (k *Keeper) stopUpkeep(id app.ID) {

@@ -107,6 +107,8 @@ func New(opts Options) *Copier {
 	peer.Handle(c.Peers, blockCall, func(ctx context.Context, _ peer.ID, name imageName) ([]byte, error) {
 		return image.ReadBlock(ctx, c.ImageDir(name.ID, name.Part), name.Ref, name.Block)
 	})
+	peer.Handle(c.Peers, listCall, c.serveList)
+	peer.Handle(c.Peers, dropCall, c.serveDrop)
 	if c.GetFiles != nil {
 		peer.Handle(c.Peers, filesCall, func(_ context.Context, from peer.ID, sent sentImages) (struct{}, error) {
 			c.GetFiles(sent.ID, sent.Sealed, from)
