@@ -10,6 +10,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/deadline"
+	"tidewell/internal/engine/pager"
 	"tidewell/internal/host/deploy"
 	"tidewell/internal/host/service"
 )
@@ -23,6 +24,7 @@ type appPart struct {
 	part
 	plain
 	folders persistedFolders
+	earlier *pager.Precedent // may be nil; guarded by Instance.sleepMu
 
 	starts int // which choose the port
 	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.
@@ -39,6 +41,7 @@ func (a *appPart) init(in *Instance) *part {
 		queueLimit:  deadline.Queue,
 		wholeWithin: 100 * time.Millisecond, // nobody knows what a request will touch
 	}
+	a.earlier = in.host.precedents.take(in.spec.ID)
 	a.folders = persistedFolders{in: in, turn: make(chan struct{}, 1)}
 	sealed := in.spec.Sealed.Parts[app.Web]
 	if !sealed.Image.IsZero() && sealed.Version != in.spec.Release.Version {

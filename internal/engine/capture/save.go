@@ -37,8 +37,9 @@ type SaveOptions struct {
 	HasLostName func(path string, open *unix.Stat_t) bool // see fdstate.Tree
 	// IgnoresStartTimes is for a program that is known to read its stat files only for other fields.
 	IgnoresStartTimes bool
-	// AfterNoise is that of pager.Plan.
+	// AfterNoise and Precedent are those of pager.Plan.
 	AfterNoise bool
+	Precedent  *pager.Precedent
 	// Label stays with the image, for LabelOf. Earlier releases ignore it.
 	Label string
 	// Draft is what the package's Draft has stored of the tree. Save takes nil too.
@@ -86,7 +87,7 @@ func (f *Frozen) save(ctx context.Context, opts SaveOptions) (image.Ref, error) 
 		f.platform.Build = platform.Upgraded(f.platform.Build)
 	}
 	plan.BuildOn(opts.Draft)
-	plan.AfterNoise = opts.AfterNoise
+	plan.AfterNoise, plan.Precedent = opts.AfterNoise, opts.Precedent
 	ref, err := plan.Write(ctx, opts.Dir, metadata, opts.MemoryBytes, opts.Image)
 	if errors.Is(err, pager.ErrOverLimit) {
 		err = unsupported("more memory than its limit of %d MiB, counting what it has not touched since it woke", opts.MemoryBytes>>20)

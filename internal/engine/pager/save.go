@@ -68,6 +68,7 @@ type source struct {
 	// rewritten gets the pages that were written to and are as before. It is nil for an object, whose writes are not noted.
 	rewritten map[uint64]bool
 	census    *census       // nil unless its working set is to be guessed
+	search    *search       // nil unless it has a precedent
 	drafted   *image.Memory // may be nil
 }
 
@@ -90,12 +91,12 @@ func (src source) store(w *image.Writer, page uint64, content []byte) (id image.
 
 // openSources opens the spaces and then the objects. It returns those that it has opened, even with an error.
 func (p *Plan) openSources() (sources []source, err error) {
-	for _, sp := range p.spaces {
+	for i, sp := range p.spaces {
 		file, err := os.Open(proc.Path(sp.pid, "mem"))
 		if err != nil {
 			return sources, err
 		}
-		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, sp.census, nil})
+		sources = append(sources, source{&pageReader{pid: sp.pid, file: file, forked: slices.ContainsFunc(p.spaces, sp.mayShareWith)}, sp.old, sp.shown, map[uint64]bool{}, sp.census, p.Precedent.searchIn(i, len(p.spaces)), nil})
 	}
 	for _, path := range p.objects {
 		file, err := os.Open(path)
@@ -184,6 +185,7 @@ func writePieces(ctx context.Context, w *image.Writer, src source, pieces []piec
 			return nil
 		}
 		src.census.note(page, content)
+		src.search.note(page, content)
 		id := written[page]
 		if id == 0 {
 			id, err = src.store(w, page, content)

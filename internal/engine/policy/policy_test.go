@@ -180,7 +180,7 @@ func TestAFewTrialsShowAWholeGuessToBeRightOrWrong(t *testing.T) {
 	for used, stays := range map[uint64]bool{4096: true, 40: false} {
 		p, prior := newTenant(), Prior{}
 		prior.Add(&p.Memory, 0, 4096, Nearby)
-		p.Hot = prior.WorkingSet(&p.Memory)
+		p.Hot = prior.WorkingSet(&p.Memory, nil)
 		faults, _ := p.wake(0, used)
 		require.Zero(t, faults, "a first wake holds nothing back")
 		for range 3 {
@@ -209,7 +209,7 @@ func TestTheLeastLikelyPagesGoWhenASetIsTooLarge(t *testing.T) {
 		prior := Prior{}
 		memories[i].Add(0, 1, mostPages*2/5)
 		prior.Add(&memories[i], 0, mostPages, evidence)
-		memories[i].Hot = prior.WorkingSet(&memories[i])
+		memories[i].Hot = prior.WorkingSet(&memories[i], nil)
 	}
 	Limit(memories)
 	require.Len(t, memories[0].Hot, mostPages*2/5)
