@@ -31,10 +31,15 @@ func clearsSoon(word *atomic.Uint32) bool {
 //
 // It only orders the callers, and gives up on a long wait. What keeps them apart is the RWMutex. The zero value is ready.
 type Sections struct {
-	inside   [16]lender
+	inside   [16]reader
 	writer   lender
 	barred   atomic.Uint32
 	sleepers atomic.Int32
+}
+
+type reader struct {
+	lender
+	entered atomic.Int64 // in nanoseconds since epoch
 }
 
 // Section is a turn, during which the goroutine keeps its thread.
@@ -50,7 +55,8 @@ func (s *Sections) Enter() Section {
 		var held *lender
 		for i := 0; i < len(s.inside) && held == nil; i++ {
 			if s.inside[i].tryLock(tid) {
-				held = &s.inside[i]
+				s.inside[i].entered.Store(int64(time.Since(epoch)))
+				held = &s.inside[i].lender
 			}
 		}
 		if s.barred.Load() == 0 {
@@ -73,20 +79,44 @@ func (s *Sections) awaitWriter() (inTime bool) {
 	return futex(&s.barred, futexWait, 1, &limit) != unix.ETIMEDOUT
 }
 
-// Clear comes before Lock. It returns once those inside have left, and keeps others out until Leave.
-func (s *Sections) Clear() Section {
-	runtime.LockOSThread()
-	tid := uint32(unix.Gettid())
-	if !s.writer.lock(tid) {
-		return Section{}
-	}
-	s.barred.Store(1)
+// AreBusy reports whether anyone is inside.
+func (s *Sections) AreBusy() bool {
 	for i := range s.inside {
-		if reader := &s.inside[i]; reader.owner.Load() != 0 && reader.lock(tid) {
-			reader.unlock()
+		if s.inside[i].owner.Load() != 0 {
+			return true
 		}
 	}
-	return Section{sections: s, held: &s.writer}
+	return false
+}
+
+// Clear comes before Lock. It returns once those inside have left, and keeps others out until Leave.
+func (s *Sections) Clear() Section {
+	turn, tid := s.bar()
+	for i := 0; i < len(s.inside) && turn.held != nil; i++ {
+		s.inside[i].await(tid, lendLimit)
+	}
+	return turn
+}
+
+// ClearWithin is Clear, but gives up once anyone has been inside for that long. There is then no turn to leave.
+func (s *Sections) ClearWithin(patience time.Duration) (_ Section, cleared bool) {
+	turn, tid := s.bar()
+	for i := 0; i < len(s.inside) && turn.held != nil; i++ {
+		if r := &s.inside[i]; r.owner.Load() != 0 && !r.await(tid, patience-(time.Since(epoch)-time.Duration(r.entered.Load()))) {
+			turn.Leave()
+			return Section{}, false
+		}
+	}
+	return turn, true
+}
+
+func (s *Sections) bar() (_ Section, tid uint32) {
+	runtime.LockOSThread()
+	if tid = uint32(unix.Gettid()); !s.writer.lock(tid, lendLimit) {
+		return Section{}, tid
+	}
+	s.barred.Store(1)
+	return Section{sections: s, held: &s.writer}, tid
 }
 
 // Leave comes after RUnlock or Unlock.
@@ -107,7 +137,18 @@ func (l *lender) tryLock(tid uint32) bool {
 	return l.owner.Load() == 0 && l.owner.CompareAndSwap(0, tid)
 }
 
-func (l *lender) lock(tid uint32) (inTime bool) {
+// await returns once the owner, if there is one, has let go.
+func (l *lender) await(tid uint32, within time.Duration) (inTime bool) {
+	if l.owner.Load() == 0 {
+		return true
+	} else if within <= 0 || !l.lock(tid, within) {
+		return false
+	}
+	l.unlock()
+	return true
+}
+
+func (l *lender) lock(tid uint32, within time.Duration) (inTime bool) {
 	for range spunTurns {
 		if l.tryLock(tid) {
 			return true
@@ -115,7 +156,7 @@ func (l *lender) lock(tid uint32) (inTime bool) {
 			break
 		}
 	}
-	limit := unix.NsecToTimespec(time.Now().Add(lendLimit).UnixNano())
+	limit := unix.NsecToTimespec(time.Now().Add(within).UnixNano())
 	return futex(&l.owner, futexLockPI, 0, &limit) == 0
 }
 

@@ -1,0 +1,58 @@
+package pager_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+)
+
+func TestAChainOfFaultsGoesOnBesideACopyThatHasStalled(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "chain"), "64")
+	s.Sleep()
+	passes := func(seed int) bool {
+		require.NoError(t, wakeWith(t, s.Part, func(*capture.RestoreOptions) {}))
+		defer s.Kill() // the next wake is of the same image
+		if !s.Pager.CanLog() {
+			t.Skip("this kernel cannot log a thread's faults")
+		}
+		s.Ask(fmt.Sprint(seed, " 100"))
+		before, goOn := s.Pager.Stats().Faults, s.Pager.StallCopy()
+		s.Send(fmt.Sprint(seed+1, " 100"))
+		passed := false
+		for began := time.Now(); !passed && time.Since(began) < time.Second; time.Sleep(time.Millisecond) {
+			passed = s.Pager.Stats().Faults >= before+2
+		}
+		goOn()
+		require.NotEmpty(t, s.Line(), "it ends if a page is wrong")
+		require.Eventually(t, func() bool { return s.Pager.Logs() == 0 }, time.Minute, 10*time.Millisecond, "no log stays")
+		return passed
+	}
+	passed := false
+	for seed, deadline := 1, time.Now().Add(2*time.Minute); !passed && time.Now().Before(deadline); seed += 2 { // on a busy machine the log may be over
+		passed = passes(seed)
+	}
+	require.True(t, passed)
+}
+
+// A fault that a signal withdraws leaves an event next in line, however recently the kernel has said that there is none.
+func TestNoEventIsReadBesideACopyThatHasStalled(t *testing.T) {
+	t.Parallel()
+	const address, pages = 0x310000000000, 384
+	program := compile(t, "late")
+	for _, call := range []string{"madvise", "mremap", "fork"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			s := boot(t, program, call)
+			s.Sleep()
+			require.NoError(t, wakeWith(t, s.Part, func(*capture.RestoreOptions) {}))
+			s.Pager.CopyAfterStalls(address, pages, 500*time.Microsecond)
+			defer s.Pager.WakeInVain()()
+			require.Equal(t, "ok", s.Ask(""), "the pager: %v", s.Pager.Err())
+		})
+	}
+}
