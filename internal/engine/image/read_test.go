@@ -25,8 +25,8 @@ func TestAReadThatFailsOnceIsNoDamage(t *testing.T) {
 	require.NoError(t, unix.Dup2(int(failing.Fd()), int(layer.Fd())))
 
 	synctest.Test(t, func(t *testing.T) {
-		require.Empty(t, img.readInto(t.Context(), buf, layer, 0, blockBytes), "a fault that lasts")
+		require.Empty(t, img.readInto(t.Context(), buf, layer, 0, blockBytes, nil), "a fault that lasts")
 		time.AfterFunc(time.Millisecond, func() { assert.NoError(t, unix.Dup2(good, int(layer.Fd()))) })
-		require.Len(t, img.readInto(t.Context(), buf, layer, 0, blockBytes), blockBytes)
+		require.Len(t, img.readInto(t.Context(), buf, layer, 0, blockBytes, nil), blockBytes)
 	})
 }

@@ -145,7 +145,7 @@ func (r *records) gatherStored(ctx context.Context, ids []BlockID, img *Image) e
 	_, err := img.readLayered(ctx, pace.Background, ids, func(i int, _ position, record []byte) error {
 		r.add(ids[i], record)
 		return nil
-	})
+	}, nil)
 	if ids = r.lacking(ids); err != nil || len(ids) == 0 {
 		return err
 	}

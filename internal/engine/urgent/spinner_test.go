@@ -26,19 +26,19 @@ func TestASpinnerReadsWhatIsThereOrLeavesTheReadToItsCaller(t *testing.T) {
 	ctx := s.In(t.Context())
 
 	for _, offset := range []int{2 * page, 0, page} {
-		require.True(t, ReadAt(ctx, file, into, offset))
+		require.True(t, ReadAt(ctx, file, into, offset, nil))
 		require.Equal(t, content[offset:][:2*page], into)
 	}
-	require.False(t, ReadAt(ctx, file, into, 3*page), "the file ends sooner")
-	require.False(t, ReadAt(ctx, file, into, 1), "the kernel refuses that")
-	require.False(t, ReadAt(t.Context(), file, into, 0), "nobody has leave to spin")
-	require.True(t, ReadAt(ctx, file, into, 0))
+	require.False(t, ReadAt(ctx, file, into, 3*page, nil), "the file ends sooner")
+	require.False(t, ReadAt(ctx, file, into, 1, nil), "the kernel refuses that")
+	require.False(t, ReadAt(t.Context(), file, into, 0, nil), "nobody has leave to spin")
+	require.True(t, ReadAt(ctx, file, into, 0, nil))
 
 	s.slowLead = 2 * slowDisk
-	require.True(t, ReadAt(ctx, file, into, page), "it sleeps for a slow disk, and so learns if that has changed")
+	require.True(t, ReadAt(ctx, file, into, page, nil), "it sleeps for a slow disk, and so learns if that has changed")
 	require.Equal(t, content[page:][:2*page], into)
 	require.NoError(t, file.Close())
-	require.False(t, ReadAt(ctx, file, into, 0))
+	require.False(t, ReadAt(ctx, file, into, 0, nil))
 }
 
 func TestSpinnersLeaveMostCoresToOthers(t *testing.T) {

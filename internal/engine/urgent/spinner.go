@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,16 +22,10 @@ const (
 
 // Spinner is one urgent thread's leave to wait without sleeping. A nil one never does.
 type Spinner struct {
-	ring     *ring
+	queue    queue
 	reading  atomic.Bool
 	slowLead int          // of its last reads; at most twice slowDisk
 	cores    *unix.CPUSet // the thread's own, while it is seated
-}
-
-// ring is the head of an AIO context, which the kernel maps into this process and writes from the disk's interrupt.
-type ring struct {
-	_, _       uint32
-	head, tail atomic.Uint32
 }
 
 // spinners leave most cores to others. Their rings are never freed, since that takes the kernel tens of milliseconds.
@@ -100,43 +93,47 @@ func (s *Spinner) In(ctx context.Context) context.Context {
 
 // ReadAt fills into from a file that is open for direct I/O, without sleeping. If it reports
 // false, as it does without a Spinner in ctx and for any failure, the caller reads the usual way.
-func ReadAt(ctx context.Context, file *os.File, into []byte, offset int) bool {
+//
+// A disk has written the bytes well before its interrupt says so, and the core that takes that may be halted or stolen.
+// So isSound, unless it is nil, may be asked once about what into holds by then, which may be incomplete.
+// If it vouches for that, as by checksums, the read is over. See journal/design/bytes-before-the-interrupt.md.
+func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound func() bool) bool {
 	s, _ := ctx.Value(spinnerKey{}).(*Spinner)
 	if s == nil || len(into) == 0 || !s.reading.CompareAndSwap(false, true) {
 		return false
 	}
 	defer s.reading.Store(false)
-	began := time.Now()
-	if s.ring == nil {
-		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&s.ring)), 0); errno != 0 {
-			return false
-		}
-	}
-	defer runtime.KeepAlive(file)
-	var pinner runtime.Pinner // the kernel has the buffer until the event has come
-	pinner.Pin(&into[0])
-	defer pinner.Unpin()
-	request := &struct { // a struct iocb, whose command, 0, is to read
-		_            [2]uint64
-		_, fd        uint32
-		into         *byte
-		size, offset int64
-		_            [2]uint64
-	}{fd: uint32(file.Fd()), into: &into[0], size: int64(len(into)), offset: int64(offset)}
-	pinner.Pin(request)
-	id := uintptr(unsafe.Pointer(s.ring))
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, id, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+	began, q := time.Now(), &s.queue
+	if !q.open() {
 		return false
 	}
-	for s.slowLead < slowDisk && s.ring.head.Load() == s.ring.tail.Load() && time.Since(began) < longestRead {
+	var watched landing
+	if isSound != nil {
+		watched = q.prepareLanding(len(into))
 	}
-	var event struct{ _, _, result, _ int64 }
-	for {
-		if n, _, _ := unix.Syscall6(unix.SYS_IO_GETEVENTS, id, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0); n == 1 {
-			s.noteRead(time.Since(began))
-			return event.result == int64(len(into))
+	target := []byte(watched)
+	if watched == nil {
+		var pinner runtime.Pinner // the kernel has the buffer until the event has come
+		pinner.Pin(&into[0])
+		defer pinner.Unpin()
+		target = into
+	}
+	if !q.submit(file, target, offset) {
+		return false
+	}
+	for asks := watched != nil; s.slowLead < slowDisk && !q.hasEnded() && time.Since(began) < longestRead; {
+		if asks && watched.copyIfFull(into) {
+			if took := time.Since(began); isSound() {
+				s.noteRead(took)
+				return true
+			}
+			asks = false
 		}
 	}
+	read := q.awaitLast()
+	s.noteRead(time.Since(began))
+	copy(into, watched)
+	return read == len(into)
 }
 
 func (s *Spinner) noteRead(took time.Duration) {
