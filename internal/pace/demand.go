@@ -31,6 +31,8 @@ type demand struct {
 
 	reads     int // that someone waits for, queued or at the disk
 	activeAt  time.Time
+	feeds     int // reads ahead of its requests' faults, queued or at the disk
+	fedAt     time.Time
 	held      int
 	refusedAt time.Time
 }
@@ -40,7 +42,7 @@ func (d *disk) demandOf(stack string, now time.Time) *demand {
 	m := d.demands[stack]
 	if m == nil {
 		maps.DeleteFunc(d.demands, func(_ string, m *demand) bool {
-			return len(m.open)+m.reads+m.held == 0 && now.Sub(m.activeAt) > forgetAfter
+			return len(m.open)+m.reads+m.feeds+m.held == 0 && now.Sub(m.activeAt) > forgetAfter
 		})
 		m = &demand{activeAt: now}
 		d.demands[stack] = m

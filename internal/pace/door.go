@@ -190,7 +190,7 @@ func (d *disk) letIn(c *caller, now time.Time) {
 // hasRoom is the one rule of admission: the disk can soon finish what is inside, for this stack and for the node.
 // An app that works from memory needs no room, nor does a wake that has been given it.
 func (d *disk) hasRoom(c *caller, now time.Time, nodeIsFull func() bool) bool {
-	m, own := c.demand, c.demand.backlog(now)
+	m, own := c.demand, d.backlogOf(c.demand, now)
 	if m.isWaking(now) && len(m.open) < pageLoadRequests && (len(m.open) == 0 || c.arrived.Sub(m.open[0]) < wakeTime) {
 		return true
 	}
@@ -208,9 +208,24 @@ func (d *disk) isFull(now time.Time) bool {
 // backlog returns the cost that all requests inside are expected to have left, and how many stacks share it. It needs d.mu.
 func (d *disk) backlog(now time.Time) (cost float64, stacks int) {
 	for _, m := range d.demands {
-		if left := m.backlog(now); left >= requestOverheadBytes {
+		if left := d.backlogOf(m, now); left >= requestOverheadBytes {
 			cost, stacks = cost+left, stacks+1
 		}
 	}
 	return cost, stacks
+}
+
+// backlogOf is nothing for a stack whose memory a quick disk is loading. That ends its faults however many requests
+// come, and makes way for the others' meanwhile. See journal/design/door-beside-loads.md.
+func (d *disk) backlogOf(m *demand, now time.Time) float64 {
+	if left := m.backlog(now); m.feeds == 0 && now.Sub(m.fedAt) > restingAfter || !d.streamsAreQuick(now) {
+		return left
+	}
+	return 0
+}
+
+// streamsAreQuick does not blame the disk for short processors, unless it hangs.
+func (d *disk) streamsAreQuick(now time.Time) bool {
+	d.account(now)
+	return now.Sub(d.ownSpeed.stalledAt) > stallTime && d.streams.timeFor((1<<20)*(1-d.ownSpeed.pressure), now) < cappedMB
 }

@@ -240,3 +240,38 @@ func TestTheLongestWaitGoesFirst(t *testing.T) {
 		require.Less(t, tr.answered[0], 500*time.Millisecond, "taking turns with the rest would take 3.3 s")
 	})
 }
+
+// A collection goes by windows for a while. The load of its heap then shares the disk, and ends after four seconds more.
+func TestNoRequestIsRefusedWhileAQuickDiskLoadsItsApp(t *testing.T) {
+	const byWindows, loading = 600 * time.Millisecond, 4 * time.Second
+	refusals := func(bytesPerSecond int) (refused int) {
+		synctest.Test(t, func(t *testing.T) {
+			tr := newTraffic(t, bytesPerSecond/faultBytes)
+			tr.send("app", 1)
+			tr.sending.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), byWindows+loading)
+			defer cancel()
+			done, err := tr.scheduler.AdmitRequest(ctx, "app")
+			require.NoError(t, err)
+			tr.threads["app"] <- struct{}{}
+			tr.sending.Go(func() {
+				for tr.do(ctx, Fault, "app", 4*faultBytes) {
+				}
+				<-tr.threads["app"]
+				done()
+			})
+			time.Sleep(byWindows)
+			defer tr.load(ctx, Likely, "app")()
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				tr.send("app", 0)
+			}
+			tr.sending.Wait()
+			require.Less(t, slices.Max(append(tr.refused, tr.answered...)), answerWithin)
+			refused = len(tr.refused)
+		})
+		return refused
+	}
+	require.Zero(t, refusals(2000*megabyte))
+	require.Positive(t, refusals(250*megabyte), "there a load may take any time")
+}
