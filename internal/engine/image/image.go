@@ -69,7 +69,7 @@ func Open(dir string, ref Ref, opts Options) (*Image, error) {
 }
 
 func (img *Image) open(dir string) (err error) {
-	img.besideTurns = newBesideTurns()
+	img.besideTurns = semaphore.NewWeighted(int64(BesideCores()))
 	if !isName(img.ref.Name) {
 		return fmt.Errorf("%q is not the name of an image", img.ref.Name)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -111,7 +110,7 @@ func TestALayersIndexAgreesWithAListOfOffsets(t *testing.T) {
 	}
 }
 
-func TestLoadsBesideAProcessLeaveItHalfOfTheCores(t *testing.T) {
+func TestLoadsBesideAProcessLeaveItSomeCores(t *testing.T) {
 	img := newHeap(t, 3000).open(Options{})
 	defer img.Close()
 	var wants []Want
@@ -120,10 +119,11 @@ func TestLoadsBesideAProcessLeaveItHalfOfTheCores(t *testing.T) {
 	}
 	var loads sync.WaitGroup
 	var copying, pages atomic.Int64
-	for range 4 {
+	callers := BesideCores() + 2
+	for range callers {
 		loads.Go(func() {
 			assert.NoError(t, img.LoadBeside(t.Context(), pace.WorkingSet, wants, func(_ int, _ uint64, content []byte) error {
-				assert.LessOrEqual(t, int(copying.Add(1)), max(runtime.NumCPU()/2, 1))
+				assert.LessOrEqual(t, int(copying.Add(1)), BesideCores())
 				time.Sleep(time.Millisecond) // the others would come meanwhile
 				copying.Add(-1)
 				pages.Add(int64(len(content) / PageSize))
@@ -132,5 +132,5 @@ func TestLoadsBesideAProcessLeaveItHalfOfTheCores(t *testing.T) {
 		})
 	}
 	loads.Wait()
-	require.EqualValues(t, 4*3000, pages.Load())
+	require.EqualValues(t, callers*3000, pages.Load())
 }
