@@ -1,10 +1,17 @@
 package pager_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/image"
+	"tidewell/internal/pace"
+	"tidewell/internal/wait"
 )
 
 func TestALaterRequestIsLearnedWithoutHoldingUpTheWake(t *testing.T) {
@@ -57,5 +64,32 @@ func TestWhatLaterRequestsUsedIsReadOnlyOnceOneComes(t *testing.T) {
 	s.Cycle()
 	require.Greater(t, s.Pager.PendingPages(), heapPages-routePages/2)
 	s.do("read", 2, routePages/10)
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() < heapPages-routePages/2 }, time.Minute, time.Millisecond)
+}
+
+func TestAPageLoadHasWhatLaterRequestsUsedReadBeforeItFaults(t *testing.T) {
+	t.Parallel()
+	const routePages = 600
+	s := bootHeap(t)
+	s.cycleOffTheClock()
+	s.Pager.EndBurst()
+	s.do("read", 2, routePages)
+	s.Sleep()
+
+	// A request counts for only some seconds, which a wake may outlast on a busy machine.
+	node := pace.New(pace.Options{})
+	visit, leave := context.WithCancel(t.Context())
+	var visitors sync.WaitGroup
+	defer visitors.Wait()
+	defer leave()
+	visitors.Go(func() {
+		for ok := true; ok; ok = wait.For(visit, 300*time.Millisecond) {
+			if done, err := node.AdmitRequest(visit, "visited"); err == nil {
+				defer done()
+			}
+		}
+	})
+	require.Eventually(t, func() bool { return node.Waiting("visited") > 1 }, time.Minute, time.Millisecond)
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.Image = image.Options{Pace: node, Stack: "visited"} }))
 	require.Eventually(t, func() bool { return s.Pager.PendingPages() < heapPages-routePages/2 }, time.Minute, time.Millisecond)
 }
