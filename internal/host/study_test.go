@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/proc"
 )
 
@@ -37,6 +38,33 @@ func TestAFirstWakeKnowsTheRequestsBeforeTheSleep(t *testing.T) {
 			require.Less(t, s.faults(app.Web), int64(600))
 		})
 	}
+}
+
+func TestASurveyInALullListsWhatManyRoutesTouchedBehindTheWake(t *testing.T) {
+	t.Parallel()
+	const routes = `Array.from({length: 12000}, (_, i) => kept.heap[i * 6 * 4096]).reduce((a, b) => a + b)`
+	s := pagedStack(t)
+	s.eval(`kept.heap = require("crypto").randomBytes(300 << 20); 0`)
+	web := s.running()[app.Web]
+	eventually(t, "the boot's marks are cleared", web.study.idledSinceClearing.Load)
+	web.study.idling.Store(false)
+	var answer string
+	eventually(t, "a survey is complete", func() bool {
+		web.study.Forget()
+		answer = s.eval(routes)
+		s.sleepMu.Lock()
+		defer s.sleepMu.Unlock()
+		return web.surveyInLull(s.context()) == nil
+	})
+	img, err := image.Open(s.web.imageDir(), s.sleep().Parts[app.Web].Image, image.Options{})
+	require.NoError(t, err)
+	defer img.Close()
+	behind := 0
+	for range img.HotPages(true) {
+		behind++
+	}
+	require.Greater(t, behind, 9000)
+	require.Equal(t, answer, s.eval(routes))
 }
 
 func TestAFirstWakeKnowsWhatANewSessionNeeds(t *testing.T) {

@@ -101,7 +101,7 @@ func TestUnsupportedStateIsNamedAndUnharmed(t *testing.T) {
 			}, patience, tick)
 			require.Contains(t, refusal.What, want)
 			if frozen, err := part.Usage.Freeze(t.Context()); err == nil {
-				_ = frozen.Survey(t.Context(), false) // it may or may not mind
+				_ = frozen.Survey(t.Context(), capture.OfRequests) // it may or may not mind
 				frozen.Thaw()
 			}
 			require.Equal(t, "alive", part.Ask("alive"))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -19,7 +20,8 @@ import (
 // counts, and has it mend them. The next round cuts up only the pieces that were touched in part.
 const (
 	surveyRounds  = 4
-	piecesPerPage = 8 // how finely a piece is cut, for each of its touched pages
+	wideRounds    = 12 // if a process is glimpsed
+	piecesPerPage = 8  // how finely a piece is cut, for each of its touched pages
 	// leastPieces gets through a huge, almost unused mapping in few rounds.
 	leastPieces, hugeMappingPages = 64, 4096
 	// maxPieces, over the tree and in one round, bounds the pause and the kernel's memory.
@@ -41,21 +43,25 @@ type surveyed struct {
 type openArea struct {
 	area   *mapping
 	pieces []mapping // in address order
+	later  []mapping // those after them, for which this round has no room
 	cuts   []uint64  // of this round, from the area's start to its end
 }
 
-func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err error) {
+func (s *saver) survey(ctx context.Context, kind SurveyKind) (found []touches, err error) {
 	var processes []*surveyed
+	rounds := surveyRounds
 	room := s.usage.opts.MemoryBytes - surveyBytes - s.usage.scratchBytes()
 	for _, p := range s.live {
 		for i := range p.mappings {
 			room -= int64(p.mappings[i].ownBytes)
 		}
-		if sp := newSurveyed(p, idle, s.usage.startsOf(p.pid)); sp != nil {
-			processes = append(processes, sp)
+		if sp := newSurveyed(p, kind, s.usage.startsOf(p.pid)); sp != nil {
+			if processes = append(processes, sp); sp.glimpsed {
+				rounds = wideRounds
+			}
 		}
 	}
-	for range surveyRounds {
+	for round, began := 0, time.Now(); round < rounds && hasTimeForRound(ctx, round, began); round++ {
 		busy := slices.DeleteFunc(slices.Clone(processes), func(p *surveyed) bool { return len(p.open) == 0 })
 		if len(busy) == 0 || s.usage.opts.MemoryBytes > 0 && room < 0 {
 			break
@@ -70,9 +76,16 @@ func (s *saver) survey(ctx context.Context, idle bool) (found []touches, err err
 	return found, nil
 }
 
+// hasTimeForRound reports whether one more is likely to end before ctx does, which would lose all that the others have found.
+func hasTimeForRound(ctx context.Context, done int, began time.Time) bool {
+	deadline, has := ctx.Deadline()
+	return !has || done < surveyRounds || time.Until(deadline) > 2*time.Since(began)/time.Duration(done)
+}
+
 // newSurveyed returns nil if the process cannot take an injection.
 // earlier has where its mappings began at the last survey.
-func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
+func newSurveyed(live *liveProcess, kind SurveyKind, earlier []uint64) *surveyed {
+	idle := kind == OfIdling
 	p := &surveyed{liveProcess: live, touches: touches{of: live.pid, childOf: live.parent.pid}}
 	var areas []*mapping
 	for i := range p.mappings {
@@ -96,7 +109,7 @@ func newSurveyed(live *liveProcess, idle bool, earlier []uint64) *surveyed {
 		return nil
 	}
 	if p.stirred = idle; !idle {
-		areas = p.ofRequests(areas)
+		areas = p.ofRequests(areas, kind == Wide)
 	}
 	if p.stirred {
 		areas = besideTheHeap(areas, earlier)
@@ -156,9 +169,10 @@ func (s *saver) narrow(ctx context.Context, processes []*surveyed) error {
 
 // planCuts returns how many cuts it has planned, which is about room at most. They are aligned, and so spare huge pages.
 func (a *openArea) planCuts(room int) int {
-	a.cuts = append(a.cuts[:0], a.area.Start)
-	for _, piece := range a.pieces {
+	a.cuts, a.later = append(a.cuts[:0], a.area.Start), nil
+	for i, piece := range a.pieces {
 		if len(a.cuts) > room {
+			a.pieces, a.later = a.pieces[:i], a.pieces[i:]
 			break
 		}
 		pages, count := (piece.End-piece.Start)/pageBytes, piecesPerPage*piece.touchedBytes/pageBytes
@@ -228,7 +242,7 @@ func (p *surveyed) readPieces(ctx context.Context) error {
 		return ctx.Err()
 	})
 	for i := range p.open {
-		p.open[i].pieces = parts[i]
+		p.open[i].pieces = append(parts[i], p.open[i].later...)
 	}
 	p.open = slices.DeleteFunc(p.open, func(a openArea) bool { return len(a.pieces) == 0 })
 	return err

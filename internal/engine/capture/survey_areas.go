@@ -3,18 +3,22 @@ package capture
 import (
 	"cmp"
 	"slices"
+
+	"tidewell/internal/engine/pager"
 )
 
 const (
 	// maxTouchedPages is more than most requests take. A process with more is not narrowed down.
 	maxTouchedPages = 8192
+	// A wide survey lists up to maxGlimpsedPages, of many routes together, if they are at most one part in glimpsedShare of the process.
+	maxGlimpsedPages, glimpsedShare = 49152, 3
 	// sweptBytes is the least of a mapping that is taken for bulk when all of it was touched.
 	sweptBytes = 128 << 10
 )
 
 // ofRequests picks the touched areas that are worth narrowing down. If they are too many to be
-// a usual request's, it may mark the process as broad, or as stirred.
-func (p *surveyed) ofRequests(areas []*mapping) []*mapping {
+// a usual request's, it may mark the process as broad, glimpsed or stirred.
+func (p *surveyed) ofRequests(areas []*mapping, wide bool) []*mapping {
 	areas = p.withoutHeads(areas)
 	pages := touchedPages(areas...)
 	if pages <= maxTouchedPages {
@@ -25,7 +29,14 @@ func (p *surveyed) ofRequests(areas []*mapping) []*mapping {
 	p.broad = pages*pageBytes <= p.privateBytes()*3/4 && !isV8
 	// What was swept whole, such as a young generation, may hide a usual request.
 	rest := slices.DeleteFunc(slices.Clone(areas), func(m *mapping) bool { return m.touchedBytes >= max(m.residentBytes, sweptBytes) })
-	if left := touchedPages(rest...); left <= maxTouchedPages && left >= pages/8 {
+	left := touchedPages(rest...)
+	isGuessedWhole := p.broad && p.privateBytes() <= pager.MostBroadBytes
+	switch {
+	case left < pages/8:
+	case left <= maxTouchedPages:
+		return rest
+	case wide && !isGuessedWhole && left <= maxGlimpsedPages && left*pageBytes*glimpsedShare <= p.privateBytes():
+		p.glimpsed = true
 		return rest
 	}
 	if p.stirred = isV8; isV8 {

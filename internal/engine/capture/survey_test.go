@@ -91,7 +91,7 @@ func TestSurveysDoNotPutOffATimedWait(t *testing.T) {
 		defer close(stopped)
 		for ctx.Err() == nil {
 			if frozen, err := part.Usage.Freeze(ctx); err == nil {
-				_ = frozen.Survey(ctx, false) // the last is cut short
+				_ = frozen.Survey(ctx, capture.OfRequests) // the last is cut short
 				frozen.Thaw()
 			}
 		}
@@ -167,7 +167,7 @@ func TestTheFirstWakeInstallsWhatIdleWorkTouchedAndLaterOnesDropIt(t *testing.T)
 	part.Usage.Forget()
 	answer := askRoute(part, 1)
 	frozen := part.Freeze()
-	require.NoError(t, frozen.Survey(t.Context(), true))
+	require.NoError(t, frozen.Survey(t.Context(), capture.OfIdling))
 	frozen.Thaw()
 	part.Cycle()
 	require.Less(t, faultsOf(t, part, 1, answer), routePages*3/2, "the private heap's pages are in")

@@ -154,7 +154,7 @@ func (p *Part) Freeze() *capture.Frozen {
 func (p *Part) Survey(ctx context.Context) error {
 	frozen := p.Freeze()
 	defer frozen.Thaw()
-	return frozen.Survey(ctx, false)
+	return frozen.Survey(ctx, capture.OfRequests)
 }
 
 // Save writes the frozen program's image, and on success sets Ref.
