@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"tidewell/internal/host/cacheconn"
 )
 
 // A client that caches keys learns of an expiry only when Redis comes across the key. After a sleep in which many have expired, that takes seconds.
+// So a wake has Redis visit its keys. If those are many, it has the clients forget the ones that they hold, which is mostly done before the sleep.
 
 const (
 	// trackingNote in the cache's /tmp says whether it had such a client at its sleep, so that no other wake needs to ask.
@@ -19,19 +22,50 @@ const (
 	expiryPatience = 2 * time.Second
 	// visitKeys has Redis come across the next keys of a database, and returns the cursor.
 	visitKeys = `redis.call('SELECT', ARGV[1]) return redis.call('SCAN', ARGV[2], 'COUNT', 10000)[1]`
+	// fewKeys are visited in some 10 ms.
+	fewKeys = 10000
+	// trackedLimit is the setting beyond which Redis has clients forget keys, a few hundred before each command.
+	trackedLimit = "tracking-table-max-keys"
+	// lastTracked takes the one place that the lowest limit leaves. It is only ever read.
+	lastTracked = "tidewell:tracked"
 )
 
-var hasExpiries = regexp.MustCompile(`(?m)^db(\d+):keys=\d+,expires=[1-9]`)
+var hasExpiries = regexp.MustCompile(`(?m)^db(\d+):keys=(\d+),expires=[1-9]`)
+
+// clientCaches is what may go stale in a sleep.
+type clientCaches struct {
+	databases   []string // that have expiries
+	keys        int      // in those
+	areEmpty    bool
+	hearAllKeys bool // as in BCAST mode, in which Redis does not know what a client holds
+}
+
+func lookAtClientCaches(ctx context.Context, cache *redis.Client) (c clientCaches, _ error) {
+	keyspace, err := cache.Info(ctx, "keyspace").Result()
+	for _, db := range hasExpiries.FindAllStringSubmatch(keyspace, -1) {
+		keys, _ := strconv.Atoi(db[2])
+		c.databases, c.keys = append(c.databases, db[1]), c.keys+keys
+	}
+	stats := cache.Info(ctx, "stats").Val()
+	c.hearAllKeys = !strings.Contains(stats, "\ntracking_total_prefixes:0\r")
+	c.areEmpty = !c.hearAllKeys && strings.Contains(stats, "\ntracking_total_keys:0\r")
+	return c, err
+}
+
+func (c clientCaches) areBestForgotten() bool {
+	return !c.areEmpty && !c.hearAllKeys && c.keys > fewKeys
+}
 
 // noteTracking comes before a freeze. In doubt there is such a client.
-func noteTracking(ctx context.Context, cache *redis.Client, p *process) {
-	isTracking := !strings.Contains(cache.Info(ctx, "clients").Val(), "\ntracking_clients:0\r")
+func noteTracking(ctx context.Context, cache *redis.Client, p *process) (isTracking bool) {
+	isTracking = !strings.Contains(cache.Info(ctx, "clients").Val(), "\ntracking_clients:0\r")
 	if isTracking || p.note(trackingNote) != "" {
 		p.writeNote(trackingNote, strconv.FormatBool(isTracking))
 	}
+	return isTracking
 }
 
-// announceExpiries returns once a woken cache has told its clients of the keys that expired in the sleep.
+// announceExpiries returns once a woken cache has told its clients to forget the keys that expired in the sleep.
 func (c *redisPart) announceExpiries(ctx context.Context) error {
 	p := c.current()
 	if p == nil || p.note(trackingNote) != "true" {
@@ -39,13 +73,52 @@ func (c *redisPart) announceExpiries(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, expiryPatience)
 	defer cancel()
-	return c.access(p.dialUnlessFrozen).Use(ctx, func(cache *redis.Client) error {
-		keyspace, err := cache.Info(ctx, "keyspace").Result()
-		for _, db := range hasExpiries.FindAllStringSubmatch(keyspace, -1) {
+	access := c.access(p.dialUnlessFrozen)
+	if settled, err := forgetIfBest(ctx, access); settled && err == nil {
+		return nil
+	}
+	return access.Use(ctx, func(cache *redis.Client) error {
+		caches, err := lookAtClientCaches(ctx, cache)
+		for _, db := range caches.databases {
 			for cursor, isFirst := "0", true; err == nil && (isFirst || cursor != "0"); isFirst = false {
-				cursor, err = cache.Eval(ctx, visitKeys, nil, db[1], cursor).Text()
+				cursor, err = cache.Eval(ctx, visitKeys, nil, db, cursor).Text()
 			}
 		}
 		return err
 	})
+}
+
+// forgetIfBest reports whether no client is left with a key that could have expired.
+func forgetIfBest(ctx context.Context, access cacheconn.Access) (settled bool, err error) {
+	err = access.Use(ctx, func(cache *redis.Client) error {
+		caches, err := lookAtClientCaches(ctx, cache)
+		if settled = caches.areEmpty || len(caches.databases) == 0; err != nil || !caches.areBestForgotten() {
+			return err
+		}
+		settled = true
+		return forgetTracked(ctx, cache)
+	})
+	return settled, err
+}
+
+// forgetTracked has Redis send the usual notice for each key that a client holds.
+// Each round is one write, which Redis reads whole, so the app's limit is put back even if ctx ends.
+func forgetTracked(ctx context.Context, cache *redis.Client) error {
+	const commandsARound = 16
+	settings, err := cache.ConfigGet(ctx, trackedLimit).Result()
+	for isDone := false; err == nil && !isDone; {
+		round := cache.Pipeline()
+		round.Do(ctx, "CLIENT", "TRACKING", "on")
+		round.ConfigSet(ctx, trackedLimit, "1")
+		for range commandsARound {
+			round.Exists(ctx, lastTracked)
+		}
+		round.ConfigSet(ctx, trackedLimit, "0") // none, so that the next key stays
+		round.Exists(ctx, lastTracked)
+		stats := round.Info(ctx, "stats")
+		round.ConfigSet(ctx, trackedLimit, settings[trackedLimit])
+		_, err = round.Exec(ctx)
+		isDone = strings.Contains(stats.Val(), "\ntracking_total_keys:1\r")
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"regexp"
 	"testing"
 	"time"
@@ -10,32 +11,76 @@ import (
 	"tidewell/internal/known"
 )
 
-func TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest(t *testing.T) {
-	t.Parallel()
+// trackingStack has an app that keeps what Redis says in heard, and a cache with so many keys that expire in an hour.
+func trackingStack(t *testing.T, mode string, keys int) *testStack {
 	s := puppetStack(t, Options{})
-	s.eval(`globalThis.heard = ""; globalThis.cache = require("net").connect(6379, "127.0.0.1").on("data", (d) => heard += d); cache.write("HELLO 3\r\nCLIENT TRACKING on\r\n")`)
-	// Redis seldom comes across one expired key among so many others.
-	require.NoError(t, s.redis("EVAL", "for i = 1, 100000 do redis.call('SET', i, 1, 'EX', 3600) end return 1", 0).Err())
-	require.NoError(t, s.redis("SET", "session", "alice", "EX", 4).Err())
-	expired := time.After(4 * time.Second)
-	s.eval(`cache.write("GET session\r\n")`)
-	eventually(t, "the key is read", func() bool { return s.eval(`/(alice|\n_)\r\n$/.test(heard)`) == "true" })
-	wasCached := s.eval(`heard.includes("alice")`)
-	s.sleep()
-	<-expired
-	require.Equal(t, wasCached, s.eval(`/invalidate\r\n\*1\r\n\$7\r\nsession/.test(heard)`))
+	require.NoError(t, s.redis("EVAL", "for i = 1, ARGV[1] do redis.call('SET', i, 1, 'EX', 3600) end return 1", 0, keys).Err())
+	s.eval(`globalThis.heard = ""; globalThis.cache = require("net").connect(6379, "127.0.0.1").on("data", (d) => heard += d);
+		cache.write("HELLO 3\r\nCLIENT TRACKING on ` + mode + `\r\n")`)
+	eventually(t, "the client tracks", func() bool { return s.eval(`heard.endsWith("+OK\r\n")`) == "true" })
+	return s
 }
 
-func TestAWakeVisitsNoKeysIfNoneHasExpired(t *testing.T) {
-	t.Parallel()
-	s := puppetStack(t, Options{})
-	s.eval(`globalThis.heard = ""; globalThis.cache = require("net").connect(6379, "127.0.0.1").on("data", (d) => heard += d); cache.write("HELLO 3\r\nCLIENT TRACKING on\r\n")`)
-	eventually(t, "the client tracks", func() bool { return s.eval(`heard.endsWith("+OK\r\n")`) == "true" })
-	require.NoError(t, s.redis("SET", "session", "alice", "EX", 86400).Err())
+func (s *testStack) scansOfAWake() bool {
+	scans := func() string {
+		return regexp.MustCompile(`cmdstat_scan:calls=\d+`).FindString(s.redis("INFO", "commandstats").String())
+	}
+	before := scans()
 	s.sleep()
-	before := s.redis("INFO", "commandstats").String()
 	s.eval("1")
-	after := s.redis("INFO", "commandstats").String()
-	scans := regexp.MustCompile(`cmdstat_scan:calls=\d+`)
-	known.Bug(t, "tracking-client-slows-wake", func(t known.T) { require.Equal(t, scans.FindString(before), scans.FindString(after)) })
+	return scans() != before
+}
+
+func TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest(t *testing.T) {
+	t.Parallel()
+	// Redis seldom comes across one expired key among so many others.
+	for name, c := range map[string]struct {
+		mode    string
+		keys    int
+		rereads bool // once, when it is told to forget
+	}{"many keys": {"", 100000, false}, "read again": {"", 100000, true}, "few keys": {"", fewKeys - 1, false}, "broadcast": {"BCAST", 100000, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := trackingStack(t, c.mode, c.keys)
+			require.NoError(t, s.redis("SET", "session", "alice", "EX", 4).Err())
+			expired := time.After(4 * time.Second)
+			s.eval(`cache.write("GET session\r\n")`)
+			eventually(t, "the key is read", func() bool { return s.eval(`/(alice|\n_)\r\n/.test(heard)`) == "true" })
+			if c.rereads {
+				s.eval(`cache.once("data", () => cache.write("GET session\r\n")), 1`)
+			}
+			s.sleep()
+			<-expired
+			require.Equal(t, "false", s.eval(`heard.lastIndexOf("alice") > heard.lastIndexOf("invalidate\r\n*1\r\n$7\r\nsession")`))
+		})
+	}
+}
+
+func TestAWakeVisitsNoKeysOfALargeCacheAndItsClientsForgetTheirs(t *testing.T) {
+	t.Parallel()
+	const held = 15000 // more than one round's
+	s := trackingStack(t, "", 2*fewKeys)
+	require.NoError(t, s.redis("CONFIG", "SET", trackedLimit, 123456).Err())
+	s.eval(fmt.Sprintf(`for (let i = 1; i <= %d; i++) cache.write("GET " + i + "\r\n"); cache.write("PING\r\n")`, held))
+	eventually(t, "the keys are read", func() bool { return s.eval(`heard.endsWith("+PONG\r\n")`) == "true" })
+	require.False(t, s.scansOfAWake())
+	eventually(t, "each key is taken back", func() bool { return s.eval(`heard.split("invalidate\r\n*1\r\n").length - 1`) == fmt.Sprint(held) })
+	require.Contains(t, s.redis("CONFIG", "GET", trackedLimit).String(), "123456")
+}
+
+func TestAClientKeepsTheLiveKeysOfASmallCacheOverASleep(t *testing.T) {
+	t.Parallel()
+	s := trackingStack(t, "", 10)
+	require.False(t, s.scansOfAWake(), "it holds none")
+	s.eval(`cache.write("GET 1\r\nPING\r\n")`)
+	eventually(t, "the key is read", func() bool { return s.eval(`heard.endsWith("+PONG\r\n")`) == "true" })
+	require.True(t, s.scansOfAWake())
+	require.Equal(t, "false", s.eval(`heard.includes("invalidate")`))
+}
+
+func TestAWakeVisitsNoKeysForAClientThatHearsOfAllIfNoneHasExpired(t *testing.T) {
+	t.Parallel()
+	s := trackingStack(t, "BCAST", 2*fewKeys)
+	scans := s.scansOfAWake()
+	known.Bug(t, "tracking-client-slows-wake", func(t known.T) { require.False(t, scans) })
 }
