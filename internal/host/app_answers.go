@@ -40,8 +40,8 @@ func (p *process) isAtWork() bool {
 	return false
 }
 
-// noStatementLabel marks an image of the database in which no session was at work.
-const noStatementLabel = "runs no statement"
+// These mark an image of the database in which no session was at work. The second is of one that has had no visitor since its boot.
+const noStatementLabel, unvisitedLabel = "runs no statement", "has had no visitor"
 
 // runsStatement may be asked of a frozen database.
 func (p *process) runsStatement() bool {
@@ -57,7 +57,7 @@ func (p *process) runsStatement() bool {
 // Most wakes are like that, and so need no look at the servers' processes, nor to wait until those have been led in.
 func (a *appPart) hasAskedNothing(s *start, web *process) bool {
 	if slices.Contains(s.called, app.DB) {
-		if db := a.in.db.current(); db == nil || db.imageLabel != noStatementLabel || web.net.links.HadUnread(app.DB) {
+		if db := a.in.db.current(); db == nil || db.imageLabel != noStatementLabel && db.imageLabel != unvisitedLabel || web.net.links.HadUnread(app.DB) {
 			return false
 		}
 	}

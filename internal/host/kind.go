@@ -17,9 +17,10 @@ type kind interface {
 	beforeStart(context.Context) error
 
 	beforeWake(*start)
-	// tuneRestore and afterClaim may be called ahead of any start.
+	// tuneRestore, afterClaim and afterRebuild may be called ahead of any start.
 	tuneRestore(*rebuild, *capture.RestoreOptions)
 	afterClaim(*process)
+	afterRebuild(*rebuild)
 	// beforeResume is the last that may keep a rebuilt part from running.
 	beforeResume(context.Context, *start) error
 	// afterWake holds the callers of a part that runs again.
@@ -74,6 +75,7 @@ func (plain) beforeStart(context.Context) error             { return nil }
 func (plain) beforeWake(*start)                             {}
 func (plain) afterFailure(*start)                           {}
 func (plain) tuneRestore(*rebuild, *capture.RestoreOptions) {}
+func (plain) afterRebuild(*rebuild)                         {}
 func (plain) afterClaim(*process)                           {}
 func (plain) beforeResume(context.Context, *start) error    { return nil }
 func (plain) afterWake(context.Context, *start, *rebuild)   {}

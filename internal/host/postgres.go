@@ -35,6 +35,17 @@ func (d *postgresPart) tuneRestore(r *rebuild, opts *capture.RestoreOptions) {
 	opts.HideSleep = true   // its expiries are on the wall clock, and its timers would end the app's idle sessions
 }
 
+// afterRebuild has the app's tables read ahead while their buffers are still empty. The working sets have had the disk first.
+func (d *postgresPart) afterRebuild(r *rebuild) {
+	if read := d.in.spec.ReadBuffered; read != nil && r.proc.imageLabel == unvisitedLabel {
+		d.in.spawn(func() {
+			if r.attached() == nil {
+				read()
+			}
+		})
+	}
+}
+
 func (d *postgresPart) boot(ctx context.Context, s *start) (*process, error) {
 	d.in.mu.Lock()
 	program := d.program(0)
@@ -104,6 +115,9 @@ func (d *postgresPart) tuneSave(proc *process, opts *capture.SaveOptions) {
 	opts.External = fdstate.DropDeleted(opts.External)
 	if !proc.runsStatement() {
 		opts.Label = noStatementLabel
+		if proc.study != nil && !proc.study.visited.Load() {
+			opts.Label = unvisitedLabel
+		}
 	}
 	opts.Keeping.Modules = postgresModules{d.in.host.kept, func() *process { return proc }}
 }

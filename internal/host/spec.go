@@ -47,6 +47,8 @@ type Spec struct {
 	Volume func(ctx context.Context, part app.Part, uid int) (dir string, err error)
 	// LookUpAhead names files, from the root of a volume that Volume has returned, which are about to be opened. It does not block, and may be nil.
 	LookUpAhead func(part app.Part, paths []string)
+	// ReadBuffered says that the database, which has its volume, is about to read the app's tables for the first time. It does not block, and may be nil.
+	ReadBuffered func()
 	// Sync returns once all that was written to the part's volume is durable. If it
 	// fails, the instance must be killed. It may be nil.
 	Sync func(context.Context, app.Part) error

@@ -136,6 +136,7 @@ func (r *rebuild) run(ctx context.Context, program program, sealed SealedPart) e
 	case err == nil:
 		r.proc.pager, r.proc.unparked, r.proc.imageLabel = r.restored.Pager(), r.restored.Unparked(), r.restored.Label()
 		r.proc.predatesProxy = mayPredateProxy(p.name, sealed) && r.proc.imageLabel != trustsProxyLabel
+		p.kind.afterRebuild(r)
 		return nil
 	case r.proc == nil && (errors.Is(err, stub.ErrGone) || errors.Is(err, unix.ESRCH)): // nothing else kills a new stub
 		return fmt.Errorf("%w: %w", err, unix.ENOMEM)

@@ -41,6 +41,16 @@ const (
 // relationFile matches a segment of a table or index, with its number, and a map's suffix if it is one.
 var relationFile = regexp.MustCompile(`^(?:t\d+_)?(\d+)(_fsm|_vm)?(?:_init)?(?:\.\d+)?$`)
 
+// ClassifyRelation reports whether a file of the volume belongs to a table or an index, and whether the app has made that.
+func ClassifyRelation(file string) (isRelation, isOfApp bool) {
+	relation := relationFile.FindStringSubmatch(path.Base(file))
+	if relation == nil || !strings.Contains(file, "/base/") && !strings.Contains(file, "/global/") {
+		return false, false
+	}
+	number, _ := strconv.ParseUint(relation[1], 10, 64)
+	return true, number >= firstUserRelation
+}
+
 // maxWALSetting leaves most of a small volume to the data.
 func maxWALSetting(diskBytes int64) string {
 	return fmt.Sprintf("max_wal_size=%dMB", min(cmp.Or(diskBytes/4, maxWALBytes), maxWALBytes)>>20)

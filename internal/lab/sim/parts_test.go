@@ -155,6 +155,7 @@ func (*mount) SetQuota(int64)              {}
 func (*mount) NoteSync()                   {}
 func (*mount) Flush(context.Context) error { return nil }
 func (*mount) LookUpAhead([]string)        {}
+func (*mount) ReadBuffered()               {}
 func (*mount) RemoveDeadSockets() error    { return nil }
 func (*mount) Cut(between func())          { between() }
 func (*mount) Abort()                      {}

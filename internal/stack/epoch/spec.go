@@ -26,6 +26,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 		},
 		RemoveDeadSockets: func() error { return e.mounts[app.Web].get().RemoveDeadSockets() },
 		LookUpAhead:       func(part app.Part, paths []string) { e.mounts[part].get().LookUpAhead(paths) },
+		ReadBuffered:      func() { e.mounts[app.DB].get().ReadBuffered() },
 		CheckpointDue:     e.mounts[app.DB].churn.AwaitDue,
 		Unlimit:           e.unlimit, NewDatabase: e.lacksDatabase(), HasStaging: e.hasStaging, DataFileBytes: e.dataFileBytes, CloseIdle: e.Pool.CloseIdle,
 		HasFiles: e.hasFiles, GuardFiles: e.mounts[app.Web].guards.Post, GuideToScratch: e.mounts[app.Web].guides.Post, Veil: e.mounts[app.Web].veils.Post,

@@ -94,6 +94,7 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		switch part {
 		case app.DB:
 			opts.Overdraft, opts.SparedFolder, opts.Churn = service.PostgresOverdraft, service.WALFolder, &lazy.churn
+			opts.Buffering = postgresBuffering
 		case app.Web:
 			opts.Guards, opts.Veils, opts.OweFlush = &lazy.guards, &lazy.veils, lazy.witness.Owe
 			opts.Detours = volume.Detours{Names: service.ScratchFolders, Dir: service.ScratchDir, Guides: &lazy.guides}
@@ -114,6 +115,17 @@ func (e *Epoch) mountVolume(ctx context.Context, part app.Part, uid int, quotaBy
 		lazy.mount = mount
 	}
 	return lazy.mount.Dir(), nil
+}
+
+// postgresBuffering counts on the rehearsal, which reads the catalog.
+func postgresBuffering(file string) volume.Buffering {
+	switch isRelation, isOfApp := service.ClassifyRelation(file); {
+	case isOfApp:
+		return volume.Buffered
+	case isRelation:
+		return volume.BufferedSoon
+	}
+	return volume.Unbuffered
 }
 
 // noteDevice has the app's next wake ask for the device that its image knows.

@@ -59,7 +59,7 @@ func (st *state) find(id BlockID) (cow.Pointer, error) {
 // locate returns where count blocks of an inode are now.
 func (s *Store) locate(number, first uint64, count int) (file *cow.File, pointers []cow.Pointer, err error) {
 	pointers = make([]cow.Pointer, count)
-	err = s.viewInode(number, func(n *inode) (err error) {
+	err = s.peekInode(number, func(n *inode) (err error) {
 		file = s.state.file
 		for i := 0; i < count && err == nil; i++ {
 			pointers[i], err = n.content.Find(first + uint64(i))

@@ -91,37 +91,45 @@ func fetchAll(dir string, fetches []fetch) {
 	defer unix.Close(root)
 	_, _ = unix.Getxattr(dir, "user.any", nil) // once refused, the kernel does not ask before the first write
 	var workers sync.WaitGroup
-	var taken atomic.Int64
+	var taken, fetchedBytes atomic.Int64
 	for range min(parallelFetches, len(fetches)) {
 		workers.Go(func() {
 			for i := taken.Add(1); i <= int64(len(fetches)); i = taken.Add(1) {
-				fetchOne(root, fetches[i-1])
+				f := fetches[i-1]
+				if fetchedBytes.Load() >= maxFetchBytes {
+					f.Bytes = 0
+				}
+				fetchedBytes.Add(fetchOne(root, f))
 			}
 		})
 	}
 	workers.Wait()
 }
 
-func fetchOne(root int, f fetch) {
+func fetchOne(root int, f fetch) (bytes int64) {
 	how := unix.OpenHow{Flags: unix.O_PATH, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
 	fd, err := unix.Openat2(root, f.Path, &how)
 	if err != nil {
-		return
+		return 0
 	}
 	defer unix.Close(fd)
 	var st unix.Stat_t
-	if !f.Content || unix.Fstat(fd, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
-		return
+	if f.Bytes == 0 || unix.Fstat(fd, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return 0
 	}
 	file, err := unix.Open(fdPath(fd), unix.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return
+		return 0
 	}
-	_ = unix.Fadvise(file, 0, maxHintBytes, unix.FADV_WILLNEED)
-	_, _ = unix.Pread(file, make([]byte, 1), max(min(st.Size, maxHintBytes)-1, 0))
+	if bytes = st.Size; bytes > maxHintBytes {
+		bytes = f.Bytes
+	}
+	_ = unix.Fadvise(file, 0, bytes, unix.FADV_WILLNEED)
+	_, _ = unix.Pread(file, make([]byte, 1), max(bytes-1, 0))
 	_ = unix.Close(file)
 	// The read and the close make the kernel doubt the attributes, so it would ask for them again at the program's first stat.
 	_ = unix.Fstat(fd, &st)
+	return bytes
 }
 
 func fdPath(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }

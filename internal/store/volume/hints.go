@@ -12,8 +12,10 @@ import (
 // after another. Hints let the helper process ask first, while the program is
 // still being rebuilt. They are this replica's own, and only ever cost time.
 const (
-	maxHints       = 128       // a backend that is saved has some 90 files open
+	maxHints       = 384       // the sessions of a large app open some 260 files
 	maxHintBytes   = 256 << 10 // a file this small that is read at all is read ahead whole
+	headBytes      = 32 << 10  // of a larger one, for ReadBuffered: most B-trees have their root there
+	maxFetchBytes  = 16 << 20  // of all files together
 	maxHintPath    = 256
 	hintMinWakes   = 32
 	hintExtraWakes = 32 // at random, so that hints do not all lapse in one wake
@@ -31,8 +33,36 @@ type hint struct {
 }
 
 type fetch struct {
-	Path    string
-	Content bool
+	Path  string
+	Bytes int64 // of its content, if it is larger than maxHintBytes; zero for none at all
+}
+
+// Buffering says what a program does with a file that it has read.
+type Buffering int
+
+// The ways.
+const (
+	Unbuffered   Buffering = iota // it may read it again in any wake
+	Buffered                      // it keeps the content, so only its first wake needs that
+	BufferedSoon                  // the same, and it has read it before its first sleep
+)
+
+// ReadBuffered fetches the start of each Buffered file that recent wakes have used, for a program that has yet to read them. It does not block.
+func (m *Mounted) ReadBuffered() {
+	var fetches []fetch
+	for _, name := range slices.Sorted(maps.Keys(m.fs.hints)) {
+		if m.fs.buffering(name) == Buffered {
+			fetches = append(fetches, fetch{name, headBytes})
+		}
+	}
+	m.fetch(fetches)
+}
+
+func (f *fileSystem) buffering(name string) Buffering {
+	if f.opts.Buffering == nil {
+		return Unbuffered
+	}
+	return f.opts.Buffering(name)
 }
 
 // LookUpAhead has the kernel learn the paths, from the mount's root, that a program is about to open one after another. It does not block.
@@ -60,12 +90,16 @@ type learner struct {
 }
 
 // newLearner also returns what to fetch now.
-func newLearner(before map[string]hint) (*learner, []fetch) {
+func newLearner(before map[string]hint, buffering func(string) Buffering) (*learner, []fetch) {
 	l := &learner{before: before, after: map[string]hint{}, paths: map[uint64]string{rootInode: ""}, room: maxHints}
 	var fetches []fetch
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if h := before[name]; h.WakesLeft > 0 {
-			fetches = append(fetches, fetch{name, h.Content})
+			wanted := fetch{Path: name}
+			if h.Content && buffering(name) == Unbuffered {
+				wanted.Bytes = maxHintBytes
+			}
+			fetches = append(fetches, wanted)
 			h.WakesLeft--
 			l.after[name] = h
 			l.room--

@@ -63,6 +63,8 @@ type MountOptions struct {
 	Grant *Grant
 	// Overdraft makes this a database's volume; see cache.go.
 	Overdraft Overdraft
+	// Buffering, which may be nil, is asked about paths from the root.
+	Buffering func(path string) Buffering
 	// SparedFolder, in such a volume, has files that take nothing from the others' quota.
 	SparedFolder string
 	// BeforeWrite, which may be nil, must succeed before a write is taken. If it does not, the mount fails.
@@ -148,7 +150,7 @@ func mount(store *Store, log Log, opts MountOptions) (*Mounted, error) {
 		return nil, errors.Join(err, unmount(dir))
 	}
 	var fetches []fetch
-	fs.learner, fetches = newLearner(fs.hints)
+	fs.learner, fetches = newLearner(fs.hints, fs.buffering)
 	fs.startCache()
 	go fs.server.Serve()
 	if fs.keepsTimes() {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -294,10 +296,91 @@ func TestWhatTwoWakesReadIsFetchedBeforeTheThirdAsks(t *testing.T) {
 	}
 	require.NotContains(t, f.fs.hints, "dir/once")
 	file := f.create("dir/usual")
-	require.Eventually(t, func() bool {
-		var cached unix.Cachestat_t
-		return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &cached, 0) == nil && cached.Cache == 1
-	}, patience, poll)
+	require.Eventually(t, func() bool { return cachedPages(file) == 1 }, patience, poll)
+}
+
+func cachedPages(file *os.File) int {
+	var cached unix.Cachestat_t
+	_ = unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &cached, 0)
+	return int(cached.Cache)
+}
+
+func TestWhatAProgramKeepsIsFetchedOnlyWhenItHasYetToReadIt(t *testing.T) {
+	kinds := map[string]Buffering{"table": Buffered, "large": Buffered, "catalog": BufferedSoon, "login": Unbuffered}
+	buffering := func(name string) Buffering { return kinds[name] }
+	f := mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{UID: testUID, Buffering: buffering})
+	for name := range kinds {
+		f.write(name, []byte(name))
+	}
+	f.write("large", randomBytes(2*maxHintBytes))
+	for range 2 {
+		f.sleep()
+		for name := range kinds {
+			_, err := readFile(f.path(name))
+			require.NoError(t, err)
+		}
+		f.write("changes", randomBytes(1))
+	}
+	f.sleep()
+	_, fetches := newLearner(f.fs.hints, buffering)
+	require.Subset(t, fetches, []fetch{{"catalog", 0}, {"large", 0}, {"login", maxHintBytes}, {"table", 0}})
+
+	table, large, catalog := f.create("table"), f.create("large"), f.create("catalog")
+	f.ReadBuffered()
+	require.Eventually(t, func() bool { return cachedPages(table) == 1 && cachedPages(large) >= headBytes/blockBytes }, patience, poll)
+	require.Zero(t, cachedPages(catalog))
+}
+
+// stuckCache lacks each block until it is fetched, which takes until the test lets it.
+type stuckCache struct {
+	fetched sync.Map
+	waits   chan chan struct{}
+}
+
+func (c *stuckCache) Lacks(slot uint64) bool {
+	_, has := c.fetched.Load(slot)
+	return !has
+}
+
+func (c *stuckCache) Fetch(slot uint64) {
+	goOn := make(chan struct{})
+	c.waits <- goOn
+	<-goOn
+	c.fetched.Store(slot, nil)
+}
+
+func TestTheWayToAColdFileHoldsUpNoOtherRequest(t *testing.T) {
+	f := newFixture(t)
+	content := randomBytes(3 * blockBytes)
+	f.write("warm", nil)
+	require.NoError(t, unix.Mkdir(f.path("dir"), 0o755))
+	for i := range inodesPerBlock {
+		f.write(fmt.Sprint("dir/", i), nil)
+	}
+	f.write("dir/cold", content)
+	f.sleep()
+	warm := f.create("warm")
+	commit := func() {
+		_, err := warm.Write([]byte{1})
+		require.NoError(t, errors.Join(err, warm.Sync()))
+	}
+	commit()
+	cache := &stuckCache{waits: make(chan chan struct{})}
+	require.NoError(t, f.store.view(func(st *state) error { st.file.Cache = cache; return nil }))
+
+	read := make(chan []byte)
+	go func() { got, _ := readFile(f.path("dir/cold")); read <- got }()
+	for waits := 0; ; waits++ {
+		select {
+		case goOn := <-cache.waits:
+			commit()
+			close(goOn)
+		case got := <-read:
+			require.Equal(t, content, got)
+			require.Equal(t, 3, waits, "for the listing, the inode and the file's pointers")
+			return
+		}
+	}
 }
 
 func TestPathsAreLookedUpAheadOnAReplicaWithoutHints(t *testing.T) {
@@ -322,10 +405,10 @@ func TestPathsAreLookedUpAheadOnAReplicaWithoutHints(t *testing.T) {
 func TestHintsLapseUnlessTheyAreAskedForAgain(t *testing.T) {
 	hints := map[string]hint{"used": {WakesLeft: 1}, "unused": {WakesLeft: 1}}
 	for range 2 {
-		l, _ := newLearner(hints)
+		l, _ := newLearner(hints, (&fileSystem{}).buffering)
 		l.lookedUp(rootInode, "used", 2)
 		hints = l.after
 	}
-	_, fetches := newLearner(hints)
+	_, fetches := newLearner(hints, (&fileSystem{}).buffering)
 	require.Equal(t, []fetch{{Path: "used"}}, fetches)
 }

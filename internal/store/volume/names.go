@@ -103,6 +103,9 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if in.NodeId < firstDetourInode {
+		f.store.prepareLookup(in.NodeId, name)
+	}
 	return f.view(in.NodeId, func(dir *node) error {
 		n, err := f.child(dir, name)
 		if n == nil {

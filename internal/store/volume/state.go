@@ -88,6 +88,19 @@ func (s *state) inode(number uint64) (*inode, error) {
 	return n, nil
 }
 
+// viewInode may return a cow.Uncached if it is impatient. fn only reads.
+func (s *state) viewInode(number uint64, impatient bool, fn func(*inode) error) error {
+	s.table.Impatient, s.births.tree.Impatient = impatient, impatient
+	defer func() { s.table.Impatient, s.births.tree.Impatient = false, false }()
+	n, err := s.inode(number)
+	if err != nil {
+		return err
+	}
+	n.content.Impatient = impatient
+	defer func() { n.content.Impatient = false }()
+	return fn(n)
+}
+
 func (s *state) apply(ops []op) error {
 	for _, o := range ops {
 		if err := s.applyOne(o); err != nil {

@@ -20,6 +20,9 @@ import (
 // ErrCorrupt marks damage that this replica cannot mend by itself.
 var ErrCorrupt = cow.ErrCorrupt
 
+// mostFetches is enough for the way to any block. A long listing is read under the lock after that, since each try begins it again.
+const mostFetches = 12
+
 // Options configures a Store. The zero value is valid.
 type Options struct {
 	// FetchBlock asks the other replicas' ReadBlock for a block that failed its checksum.
@@ -186,17 +189,31 @@ func (s *Store) report(err error) error {
 }
 
 func (s *Store) viewInode(number uint64, fn func(*inode) error) error {
-	return s.view(func(st *state) error {
-		n, err := st.inode(number)
-		if err != nil {
+	return s.view(func(st *state) error { return st.viewInode(number, false, fn) })
+}
+
+// peekInode is viewInode for an fn that can be repeated. It gives up the lock while it waits
+// for the disk, so that cold files are reached side by side and delay no commit.
+func (s *Store) peekInode(number uint64, fn func(*inode) error) error {
+	for fetches := 0; ; fetches++ {
+		err := s.view(func(st *state) error { return st.viewInode(number, fetches < mostFetches, fn) })
+		uncached, ok := errors.AsType[cow.Uncached](err)
+		if !ok {
 			return err
 		}
-		return fn(n)
-	})
+		uncached.Fetch()
+	}
+}
+
+// prepareLookup loads what a lookup of that name will need, for a caller that is about to take a lock of its own.
+func (s *Store) prepareLookup(dir uint64, name string) {
+	if e, err := s.lookup(dir, name); err == nil && e.inode != 0 {
+		_, _, _ = s.attr(e.inode) // the lookup meets the same error
+	}
 }
 
 func (s *Store) attr(number uint64) (a attr, held holding, err error) {
-	err = s.viewInode(number, func(n *inode) error {
+	err = s.peekInode(number, func(n *inode) error {
 		a, held = n.attr, n.holding()
 		return nil
 	})
@@ -241,7 +258,7 @@ func (s *Store) find(path string) (number uint64, bytes int64, err error) {
 }
 
 func (s *Store) lookup(dir uint64, name string) (e entry, err error) {
-	err = s.viewInode(dir, func(n *inode) error {
+	err = s.peekInode(dir, func(n *inode) error {
 		names, err := n.listing()
 		e = names[name]
 		return err

@@ -69,6 +69,8 @@ type File struct {
 	Now uint32
 	// Catalog, if set, finds borrowed blocks that need not be written again.
 	Catalog Catalog
+	// Cache is asked by impatient trees.
+	Cache Cache
 
 	file  *os.File
 	reads *wait.Calls
@@ -96,6 +98,7 @@ func NewFile(file *os.File, space Space, reads *wait.Calls, pacer *pace.Schedule
 	// Neighbouring slots are seldom related, and the kernel reads ahead in the mount above.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
 	f := &File{file: file, reads: reads, dirty: pacer.Dirty(pace.Flush, file), live: space.Used, kept: space.Kept}
+	f.Cache = pageCache{f}
 	f.live.set(0)
 	f.saved = union(f.live, f.kept)
 	f.used = bytes.Clone(f.saved)

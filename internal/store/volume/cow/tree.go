@@ -21,6 +21,8 @@ type Root struct {
 type Tree struct {
 	// Held goes up and down with the number of blocks that are no holes. The caller stores it.
 	Held uint64
+	// Impatient has Find and Read return an Uncached in place of waiting for the disk.
+	Impatient bool
 
 	file   *File
 	height uint8
@@ -56,7 +58,7 @@ func (t *Tree) child(p *page, i int) (*page, error) {
 		return child, nil
 	}
 	child := &page{entries: make([]byte, BlockBytes)}
-	if err := t.file.ReadOne(p.get(i), child.entries); err != nil {
+	if err := t.readOne(p.get(i), child.entries); err != nil {
 		return nil, err
 	}
 	if p.children == nil {
@@ -91,7 +93,7 @@ func (t *Tree) Read(block uint64, dst []byte) error {
 	if err != nil {
 		return err
 	}
-	return t.file.ReadOne(p, dst)
+	return t.readOne(p, dst)
 }
 
 // Write sets a block, below MaxBlocks, to content padded with zeros. Only zeros make a hole.
