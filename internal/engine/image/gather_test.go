@@ -55,7 +55,11 @@ func readsOfSkeleton(t *testing.T, dir string, ref Ref, content func(page uint64
 		}
 		return nil
 	}))
-	return len(img.planLoad(skeleton))
+	reads := 0
+	for range img.planLoad(skeleton) {
+		reads++
+	}
+	return reads
 }
 
 func TestAGatheredSkeletonComesInFewReadsAlsoAfterCompaction(t *testing.T) {

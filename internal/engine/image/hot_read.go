@@ -3,7 +3,6 @@ package image
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -169,7 +168,7 @@ func (img *Image) readUnlayered(ctx context.Context, class pace.Class, ids []Blo
 		if _, inLayer := img.placement.locate(id); inLayer {
 			places[i] = hotPlace{}
 		} else if places[i].Size == 0 {
-			return fmt.Errorf("%w: block %x is in no file", ErrUnusable, id)
+			return errInNoFile(id)
 		}
 	}
 	read, err := img.readRecords(ctx, class, places)

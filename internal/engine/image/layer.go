@@ -94,7 +94,10 @@ func (p *placement) placeOf(at position) (offset, size int) {
 
 // DiskBytes estimates how much must be read for so many different pages.
 func (img *Image) DiskBytes(pages int) int64 {
-	var slots, bytes int64
+	slots, bytes := int64(len(img.placement.hotPlaces)), int64(0)
+	for _, f := range img.placement.hotFiles {
+		bytes += int64(f.Bytes)
+	}
 	for i, l := range img.placement.layers {
 		slots, bytes = slots+int64(l.Slots), bytes+int64(img.placement.indexes[i].bytes)
 	}
