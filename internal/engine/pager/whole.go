@@ -158,10 +158,12 @@ func (p *Pager) bookCopies(pages int) error {
 
 // limitsOfWhole returns what a whole load of that size may take.
 func (p *Pager) limitsOfWhole(size pace.LoadSize, bequest *bequest) pace.LoadLimits {
+	awaited := 0
 	for _, st := range p.stores[:len(p.originals)] {
-		if 2*int64(awaitedPages(st.Memory))*pageSize >= size.MemoryBytes { // its working set alone would take half as long
-			return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
-		}
+		awaited += awaitedPages(st.Memory)
+	}
+	if 2*int64(awaited)*pageSize >= size.MemoryBytes { // its working sets alone would take half as long
+		return pace.LoadLimits{Within: math.MaxInt64, Saves: math.MaxInt64}
 	}
 	if prices := p.opts.Pace.Prices(); bequest == nil && prices.Capped {
 		if size.DiskBytes <= smallBytes && prices.StreamMB*time.Duration(size.DiskBytes>>10)/1024 <= smallWithin {

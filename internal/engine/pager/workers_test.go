@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/engine/capture"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/stub/stubtest"
@@ -34,6 +35,18 @@ func TestAFirstWakeHasAllOfWorkersWhoseRequestsAreBroad(t *testing.T) {
 		s.do("read", seed, broadRoutePages)
 	}
 	require.Less(t, s.Pager.Stats().Faults, int64(100))
+}
+
+func TestWorkersWhoseWorkingSetsTogetherAreMostOfThemAreLoadedWhole(t *testing.T) {
+	t.Parallel()
+	s := boot(t, compile(t, "heap"), "8")
+	s.do("crew", 0, 4)
+	s.Usage.Forget()
+	s.do("read", 1, 700)
+	require.NoError(t, s.Survey(t.Context()))
+	s.Sleep()
+	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin = time.Nanosecond }))
+	require.True(t, s.Pager.IsWhole())
 }
 
 func TestAWrongGuessIsDroppedWithinAFewWakes(t *testing.T) {
