@@ -50,7 +50,6 @@ type Booking struct {
 	expected time.Duration // on a quiet node
 	taken    atomic.Int64  // of size.MemoryBytes
 	start    sync.Once
-	timed    time.Duration // what was left of expected when it started; guarded by loads.mu
 	used     time.Duration // its share of the time since it started; guarded by loads.mu
 	started  bool
 }
@@ -82,22 +81,17 @@ func (l *loads) backlog(further time.Duration) (own, end time.Duration, owedByte
 	l.account(time.Now())
 	end, lateness := further, l.lateness
 	for b := range l.booked {
-		owedBytes, end = owedBytes+b.owedBytes(), end+b.timeLeft()
+		left := max(b.size.MemoryBytes-b.taken.Load(), 0)
+		owedBytes += left
+		end += seconds(b.expected.Seconds() * float64(left) / float64(max(b.size.MemoryBytes, 1)))
 		lateness = max(lateness, b.lateness(l.lateness)) // one that hangs counts already
 	}
 	return seconds(further.Seconds() * (1 + lateness)), seconds(end.Seconds() * (1 + lateness)), owedBytes
 }
 
-func (b *Booking) owedBytes() int64 { return max(b.size.MemoryBytes-b.taken.Load(), 0) }
-
-// timeLeft is on a quiet node.
-func (b *Booking) timeLeft() time.Duration {
-	return seconds(b.expected.Seconds() * float64(b.owedBytes()) / float64(max(b.size.MemoryBytes, 1)))
-}
-
 // lateness returns the node's, had the load ended now. It needs loads.mu.
 func (b *Booking) lateness(before float64) float64 {
-	return max((before*loadsRemembered.Seconds()+(b.used-b.timed).Seconds())/(loadsRemembered+b.timed).Seconds(), 0)
+	return max((before*loadsRemembered.Seconds()+(b.used-b.expected).Seconds())/(loadsRemembered+b.expected).Seconds(), 0)
 }
 
 // BookLoad enters a load in the backlog. End it.
@@ -146,24 +140,17 @@ func (l *loads) owedBytes() int64 {
 	return owed
 }
 
-// TookEarly notes pages that have come in while others still wait for their process. That wait says nothing of loads.
-func (b *Booking) TookEarly(bytes int) {
-	if b != nil {
-		b.taken.Add(int64(bytes))
-	}
-}
-
-// Took notes pages that have come in. The load is timed from the first call.
+// Took notes pages that have come in. The load is timed from its first, since it may have had to wait for its process.
 func (b *Booking) Took(bytes int) {
 	if b == nil {
 		return
 	}
-	defer b.TookEarly(bytes)
+	b.taken.Add(int64(bytes))
 	b.start.Do(func() {
 		b.loads.mu.Lock()
 		defer b.loads.mu.Unlock()
 		b.loads.account(time.Now())
-		b.started, b.timed = true, b.timeLeft()
+		b.started = true
 		b.loads.running++
 	})
 }

@@ -175,7 +175,7 @@ func (p *Pager) loadBequest(booking *pace.Booking) {
 		case <-p.ctx.Done():
 			return context.Cause(p.ctx)
 		}
-		defer booking.TookEarly(len(content))
+		defer booking.Took(len(content))
 		return persist(p.ctx, func() error {
 			for len(content) > 0 {
 				done, errno := b.fd.copy(page, content, 0)

@@ -89,18 +89,10 @@ func (p *Pager) startWhole() {
 				target, mode = ^target, 0
 			}
 			defer failpoint.Hit("pager.loading")
-			defer p.noteTaken(booking, len(content))
+			defer booking.Took(len(content))
 			return p.installHot(mode, target, page, content)
 		})
 	})
-}
-
-func (p *Pager) noteTaken(booking *pace.Booking, bytes int) {
-	if int(p.attached.Load()) < len(p.originals) {
-		booking.TookEarly(bytes)
-	} else {
-		booking.Took(bytes)
-	}
 }
 
 // loadWhole loads pages that the tree waits for, though it may never need them.
