@@ -26,7 +26,7 @@ func (p *surveyed) ofRequests(areas []*mapping, wide bool) []*mapping {
 	}
 	// A collection or an import leaves little untouched, and V8's requests are never this broad.
 	isV8 := slices.ContainsFunc(areas, (*mapping).isScattered)
-	p.broad = pages*pageBytes <= p.privateBytes()*3/4 && !isV8
+	p.broad, p.count = pages*pageBytes <= p.privateBytes()*3/4 && !isV8, pages
 	// What was swept whole, such as a young generation, may hide a usual request.
 	rest := slices.DeleteFunc(slices.Clone(areas), func(m *mapping) bool { return m.touchedBytes >= max(m.residentBytes, sweptBytes) })
 	left := touchedPages(rest...)

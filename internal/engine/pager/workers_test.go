@@ -1,6 +1,7 @@
 package pager_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
 	"tidewell/internal/engine/stub/stubtest"
@@ -47,6 +49,20 @@ func TestWorkersWhoseWorkingSetsTogetherAreMostOfThemAreLoadedWhole(t *testing.T
 	s.Sleep()
 	require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin = time.Nanosecond }))
 	require.True(t, s.Pager.IsWhole())
+}
+
+func TestABroadGuessLeavesOutDataThatTheRequestsUsedLittleOf(t *testing.T) {
+	t.Parallel()
+	const objectPages = 3 * heapPages / 4
+	s := boot(t, compile(t, "heap"), strconv.Itoa(3*heapMegabytes))
+	s.do("thin", 0, objectPages)
+	s.Usage.Forget()
+	s.do("scan", 0, objectPages)
+	require.NoError(t, s.Survey(t.Context()))
+	s.cycleOffTheClock()
+	require.InEpsilon(t, objectPages*image.PageSize, s.Pager.Stats().WorkingSetBytes, 0.1)
+	s.do("scan", 0, objectPages)
+	require.Less(t, s.Pager.Stats().Faults, int64(100))
 }
 
 func TestAWrongGuessIsDroppedWithinAFewWakes(t *testing.T) {
