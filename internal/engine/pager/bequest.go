@@ -21,16 +21,11 @@ var leastInheritedPages = 8 << 20 / pageSize
 // leastInheritedRun pages are dearer to copy than the call that drops those after them.
 const leastInheritedRun = 2
 
-// A parent is idle if a heir's working set is idleShare times as large as its own.
-const idleShare = 4
-
 // bequest is what one space passes on to its forks.
 type bequest struct {
 	parent int
 	shared map[int]gapList // by heir: the pages that are the parent's too
 	pages  int             // of all heirs
-	// spared are the pages that an idle parent is left to fault for: no heir shares them, and it has not been seen to use them.
-	spared gapList
 
 	planned chan struct{} // closed by PlanBequest
 	wants   []image.Want  // what the parent gets before it forks
@@ -56,41 +51,7 @@ func (p *Pager) findBequest() (best *bequest) {
 			best = b
 		}
 	}
-	if best != nil && !p.opts.Eager {
-		best.spared = p.sparedOf(best)
-	}
 	return best
-}
-
-// sparedOf returns nothing unless the parent leaves the work to its heirs, and has drifted far from them.
-func (p *Pager) sparedOf(b *bequest) (spared gapList) {
-	parent, busiest := p.stores[b.parent], 0
-	for heir := range b.shared {
-		busiest = max(busiest, len(p.stores[heir].Hot))
-	}
-	if len(parent.Hot)*idleShare >= busiest {
-		return nil
-	}
-	spared = slices.Collect(parent.pendingRuns(allPages))
-	for _, shared := range b.shared {
-		spared = spared.minus(shared)
-	}
-	var used gapList
-	for _, h := range parent.Hot {
-		used = appendRange(used, onePage(h.Page))
-	}
-	if spared = spared.minus(used); spared.count() < leastInheritedPages {
-		return nil
-	}
-	return spared
-}
-
-// sparedIn returns the pages of a memory that a whole load leaves pending.
-func (p *Pager) sparedIn(memory int) gapList {
-	if b := p.bequest; b != nil && b.parent == memory {
-		return b.spared
-	}
-	return nil
 }
 
 // sameBlocks returns the pages at which two memories have the same block.
@@ -123,19 +84,11 @@ func (g gapList) common(other gapList) (both gapList) {
 	return both
 }
 
-// minus returns the pages that the other list lacks.
-func (g gapList) minus(other gapList) (rest gapList) {
-	for _, r := range g {
-		rest = slices.AppendSeq(rest, other.outside(r))
-	}
-	return rest
-}
-
 // Heirs returns a space, and those that would gain from being forked once it is loaded. There may be none. It follows PlanMarkers.
 func (p *Pager) Heirs() (parent int, heirs []int) {
-	b := p.bequest
-	for i := range p.originals { // an event would hold a heir that drops pages
-		if b != nil && b.shared[i] != nil && (p.watchOfWhole(i).Features|p.watchOfWhole(b.parent).Features)&changeEvents == 0 {
+	b, watches := p.bequest, p.Watches()
+	for i, w := range watches { // an event would hold a heir that drops pages
+		if b != nil && b.shared[i] != nil && (w.Features|watches[b.parent].Features)&changeEvents == 0 {
 			parent, heirs = b.parent, append(heirs, i)
 		}
 	}
@@ -155,18 +108,17 @@ func (p *Pager) PlanBequest(areas map[int][]Span) (map[int]Inheritance, error) {
 	copies := b.pages
 	for _, r := range rangesAt(areas[b.parent]) {
 		given = slices.AppendSeq(given, p.stores[b.parent].pendingRuns(r))
-	}
-	loaded, parent := given.minus(b.spared), p.originals[b.parent]
-	for _, r := range loaded {
 		b.wants = p.stores[b.parent].appendWants(b.wants, r, b.parent)
 	}
-	parent.toMark = gapList(parent.toMark).minus(given) // protecting them marks those that are spared
 	for i, spans := range areas {
 		has, st := given.common(rangesAt(spans)), p.stores[i]
-		kept, foreign := loaded, gapList{}
+		kept, foreign := has, gapList{}
 		if i != b.parent {
 			kept, p.originals[i].inherits = has.common(b.shared[i]), true
-			foreign, copies = has.minus(kept), copies-kept.count()
+			copies -= kept.count()
+		}
+		for _, r := range has {
+			foreign = slices.AppendSeq(foreign, kept.outside(r))
 		}
 		for _, r := range kept {
 			for e := range st.within(r) {

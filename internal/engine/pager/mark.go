@@ -42,7 +42,7 @@ func (p *Pager) PlanMarkers(spaces []StoredAreas) error {
 	for i, areas := range spaces {
 		o := p.originals[i]
 		for _, a := range areas.Marked {
-			if !p.isWholeSpace(i) {
+			if !p.isWhole() {
 				o.toMark = slices.AppendSeq(o.toMark, p.stores[i].pieces(pagesOf(a.Start, a.End), markPages))
 			}
 		}

@@ -80,7 +80,7 @@ func (s *space) writePatch(memory *os.File, r pageRange) error {
 func (s *space) loadNeeded(pages []uint64) error {
 	for _, page := range pages {
 		at := s.resolve(page)
-		if at.object == nil && s.pager.isWholeSpace(s.pager.indexOf(s.private)) {
+		if at.object == nil && s.pager.isWhole() {
 			continue
 		}
 		if err := s.pager.load(s.pager.ctx, pace.WorkingSet, s, at.object, onePage(at.page)); err != nil {

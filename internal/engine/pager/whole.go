@@ -57,10 +57,8 @@ func (p *Pager) sizeOf(pages int) pace.LoadSize {
 	return pace.LoadSize{DiskBytes: p.image.DiskBytes(pages), MemoryBytes: int64(pages) * pageSize}
 }
 
-// isWhole reports whether the tree's private memory is loaded before it runs, but for what an idle parent is spared.
+// isWhole reports whether the tree's private memory is loaded before it runs.
 func (p *Pager) isWhole() bool { return p.wholeMemories > 0 }
-
-func (p *Pager) isWholeSpace(index int) bool { return p.isWhole() && p.sparedIn(index) == nil }
 
 // isLoadingWhole needs a space's lock, which keeps the tree from running until the caller has acted on the answer.
 func (p *Pager) isLoadingWhole() bool { return p.isWhole() && !wait.Closed(p.mayRun) }
@@ -131,9 +129,6 @@ func (p *Pager) bookWhole(bequest *bequest) (_ *pace.Booking, size pace.LoadSize
 		// An image may have more than the limit, which does not see the pages that have not come in.
 		if p.opts.MemoryBytes > 0 && size.MemoryBytes > p.opts.MemoryBytes*3/4 {
 			continue
-		}
-		if bequest != nil {
-			size = p.sizeOf(pages - bequest.spared.count())
 		}
 		if booking, ok := p.opts.Pace.TryLoad(p.opts.Stack, size, p.limitsOfWhole(size, bequest)); ok {
 			return booking, size, memories
@@ -207,7 +202,7 @@ func (p *Pager) wantsOf(memories int) (wants []image.Want) {
 				unprotected = appendRange(unprotected, onePage(h.Page))
 			}
 		}
-		for _, r := range (gapList{allPages}).minus(unprotected).minus(p.sparedIn(i)) {
+		for r := range unprotected.outside(allPages) {
 			wants = st.appendWants(wants, r, i)
 		}
 		for _, r := range unprotected {
@@ -229,22 +224,14 @@ type Watch struct{ Features, Mode int }
 
 // Watches returns that of each space. It follows PlanMarkers.
 func (p *Pager) Watches() (watches []Watch) {
-	for i := range p.originals {
-		if watches = append(watches, pagedWatch); p.isWholeSpace(i) {
-			watches[i] = p.watchOfWhole(i)
+	for i, o := range p.originals {
+		w, l := Watch{allFeatures, registerMissing | registerWrites}, &p.layout.Spaces[i]
+		if p.isWhole() && len(o.bare)+len(l.Gaps) == 0 { // a gap must fault
+			if w.Mode = registerWrites; len(l.Mappings) == 0 || !p.hasLazyShared() {
+				w.Features &^= changeEvents
+			}
 		}
+		watches = append(watches, w)
 	}
 	return watches
-}
-
-var pagedWatch = Watch{allFeatures, registerMissing | registerWrites}
-
-func (p *Pager) watchOfWhole(space int) Watch {
-	w, l := pagedWatch, &p.layout.Spaces[space]
-	if len(p.originals[space].bare)+len(l.Gaps) == 0 { // a gap must fault
-		if w.Mode = registerWrites; len(l.Mappings) == 0 || !p.hasLazyShared() {
-			w.Features &^= changeEvents
-		}
-	}
-	return w
 }

@@ -231,31 +231,6 @@ func TestAForkSharesItsParentsPagesAgainAfterAWholeLoad(t *testing.T) {
 	s.do("scan", 0, heapPages)
 }
 
-func TestAnIdleParentIsLeftToFaultForThePagesThatNoForkShares(t *testing.T) {
-	t.Parallel()
-	s := bootHeap(t)
-	s.do("lend", 0, 0)
-	s.do("write", 1, heapPages/2)
-	s.Usage.Forget()
-	s.do("read", 0, 500)
-	require.NoError(t, s.Survey(t.Context()))
-	s.Sleep()
-	for seed := range 3 {
-		require.NoError(t, wakeWith(t, s.Part, withinAnHour))
-		s.do("scan", 0, heapPages)
-		s.do("write", seed+2, 100)
-		require.True(t, s.Pager.IsWhole())
-		require.Greater(t, s.Pager.PendingPages(), heapPages/3)
-		require.Less(t, s.bytesOfSleep(), 8*megabyte)
-	}
-	require.NoError(t, wakeWith(t, s.Part, withinAnHour))
-	s.do("quit", 0, 0)
-	s.do("fork", 5, heapPages/4)
-	s.do("write", 6, 100)
-	s.Cycle()
-	s.do("scan", 0, heapPages)
-}
-
 func TestATreeWhoseWorkingSetIsMostOfItIsLoadedWholeHoweverLongThatTakes(t *testing.T) {
 	t.Parallel()
 	s := boot(t, compile(t, "heap"), "8")

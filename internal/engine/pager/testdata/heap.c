@@ -14,7 +14,6 @@
 //	chase  reads 300 of those pages, drawn by the seed, and checks where they point
 //	fork   is a read in a new child
 //	share  hands over to a new child, and waits for it
-//	lend   hands over to a new child, until it is told to quit
 //	hoard  takes that many new pages
 //	flock  has that many children check every page at once, and end at the next line, which is not answered
 //	crew   hands over to that many children, which take lines as they come
@@ -81,8 +80,6 @@ int main(int argc, char **argv) {
 	char verb[16];
 	for (uint64_t seed, count; scanf("%15s %lu %lu", verb, &seed, &count) == 3;) {
 		if (!strcmp(verb, "share") && fork()) return wait(NULL) < 0;
-		if (!strcmp(verb, "lend") && fork()) wait(NULL);
-		if (!strcmp(verb, "quit")) _exit(0);
 		if (!strcmp(verb, "hoard")) {
 			uint64_t *more = mmap(NULL, count * WORDS * 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 			for (uint64_t page = 0; page < count; page++) more[page * WORDS] = (uint64_t)&more[page];
