@@ -24,7 +24,9 @@ type appPart struct {
 	part
 	plain
 	folders persistedFolders
-	earlier *pager.Precedent // may be nil; guarded by Instance.sleepMu
+	// These are guarded by Instance.sleepMu; see precedent.
+	earlier     *pager.Precedent
+	wasRecalled bool
 
 	starts int // which choose the port
 	// predecessor, unless nil, is closed once an old version has freed a port that the next boot needs.

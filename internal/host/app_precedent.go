@@ -20,12 +20,12 @@ const (
 
 // precedent returns what the app's working set was before this instance, or nil. The caller holds sleepMu.
 func (a *appPart) precedent(ctx context.Context) *pager.Precedent {
-	if last := a.in.spec.Sealed.Parts[app.Web].Image; a.earlier == nil && !last.IsZero() {
+	if last := a.in.spec.Sealed.Parts[app.Web].Image; a.earlier == nil && !a.wasRecalled && !last.IsZero() {
 		patient, cancel := context.WithTimeout(ctx, precedentPatience)
 		defer cancel()
 		read := pager.ReadPrecedent(patient, a.imageDir(), last, a.imageOptions())
 		if ctx.Err() == nil { // or the next save reads all of it
-			a.earlier = read
+			a.earlier, a.wasRecalled = read, true
 		}
 	}
 	return a.earlier

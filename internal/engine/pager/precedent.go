@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -139,13 +138,11 @@ func (pr *Precedent) add(memory int, h image.HotPage, content []byte) {
 	}
 }
 
-// search looks for a precedent's landmarks in one process. A nil one ignores its pages. It is safe for concurrent use.
+// search looks for a precedent's landmarks in one process. A nil one ignores its pages.
 type search struct {
 	*Precedent
 	process uint16 // the bits of those whose landmarks count
-
-	mu   sync.Mutex
-	seen map[uint64]sightings
+	seen    map[uint64]sightings
 }
 
 type sightings struct {
@@ -166,7 +163,6 @@ func (pr *Precedent) searchIn(index, processes int) *search {
 	return s
 }
 
-// note takes the pages in any order, and may get one twice.
 func (s *search) note(page uint64, content []byte) {
 	if s == nil {
 		return
@@ -180,8 +176,6 @@ func (s *search) note(page uint64, content []byte) {
 }
 
 func (s *search) sight(hash, page uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if seen := s.seen[hash]; seen.count <= mostSightings && !slices.Contains(seen.pages[:seen.count], page) {
 		seen.pages[seen.count%mostSightings] = page
 		seen.count++

@@ -38,10 +38,8 @@ func precedentOf(heap []byte, processes int, pages ...uint64) *Precedent {
 }
 
 func recalledIn(s *search, heap []byte) []uint64 {
-	for range 2 { // a save on a draft shows a page twice
-		for page := range len(heap) / pageSize {
-			s.note(uint64(page), heap[page*pageSize:][:pageSize])
-		}
+	for page := range len(heap) / pageSize {
+		s.note(uint64(page), heap[page*pageSize:][:pageSize])
 	}
 	return slices.Sorted(maps.Keys(s.recalled()))
 }
