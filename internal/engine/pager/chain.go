@@ -21,15 +21,11 @@ func (s *space) serveChain(wk *worker) {
 	if p.quote().spins && s.followed.CompareAndSwap(false, true) {
 		defer s.followed.Store(false)
 		spinner = wk.thread.Spin()
+		defer spinner.End()
 	}
-	stays := spinner != nil
-	if !stays {
-		spinner = wk.thread.SpinBriefly()
-	}
-	defer spinner.End()
 	for ctx := spinner.In(p.ctx); ; {
 		err := s.serve(ctx, wk)
-		if wk.endJob(p, err); err != nil || !stays || s.inRow.Load() < chainAfter ||
+		if wk.endJob(p, err); err != nil || spinner == nil || s.inRow.Load() < chainAfter ||
 			p.ctx.Err() != nil || !p.quote().spins || p.server.laneFor(p) != wk.lane {
 			return
 		}

@@ -18,58 +18,35 @@ const (
 	longestRead = 300 * time.Microsecond
 	// Once slow reads lead by slowDisk, none is waited for so. A busy host delays a few reads by much, and a slow disk all.
 	slowDisk = 16
-	// briefRead is how long a brief Spinner waits. Sleeping and waking would take about as much of the processor.
-	briefRead = 60 * time.Microsecond
-	// Once such waits have been in vain as often as slowDisk says, only one read in retryEvery has one.
-	retryEvery = 8
 )
 
 // Spinner is one urgent thread's leave to wait without sleeping. A nil one never does.
 type Spinner struct {
 	queue    queue
 	reading  atomic.Bool
-	slowLead int // of its last reads; at most twice slowDisk
-	brief    bool
-	vainLead int // like slowLead, of its brief waits
-	reads    uint
+	slowLead int          // of its last reads; at most twice slowDisk
 	cores    *unix.CPUSet // the thread's own, while it is seated
 }
 
-// spinners are never freed, since freeing a ring takes the kernel tens of milliseconds.
+// spinners leave most cores to others. Their rings are never freed, since that takes the kernel tens of milliseconds.
 var spinners = sync.OnceValue(func() chan *Spinner {
-	free := make(chan *Spinner, min(runtime.NumCPU(), 16))
+	free := make(chan *Spinner, min((runtime.NumCPU()-1)/2, 8))
 	for range cap(free) {
 		free <- new(Spinner)
 	}
 	return free
 })
 
-var (
-	patient atomic.Int32 // the Spinners that are not brief; they leave most cores to others
-	seated  atomic.Bool  // a Spinner has the disk's core
-)
+// seated says that a Spinner has the disk's core.
+var seated atomic.Bool
 
 // Spin returns nil if enough threads spin, or t is nil. End it on the same thread.
 func (t *Thread) Spin() (s *Spinner) {
-	if int(patient.Add(1)) <= min((runtime.NumCPU()-1)/2, 8) {
-		s = t.SpinBriefly()
-	}
-	if s == nil {
-		patient.Add(-1)
-	} else {
-		s.brief = false
-	}
-	return s
-}
-
-// SpinBriefly is Spin for a thread that can spare no core. It waits only for the reads that a disk serves at once.
-func (t *Thread) SpinBriefly() (s *Spinner) {
 	if t == nil {
 		return nil
 	}
 	select {
 	case s = <-spinners():
-		s.brief = true
 	default:
 	}
 	return s
@@ -91,9 +68,7 @@ func (s *Spinner) Sit(core int) {
 // End does nothing for nil.
 func (s *Spinner) End() {
 	if s != nil {
-		if s.standUp(); !s.brief {
-			patient.Add(-1)
-		}
+		s.standUp()
 		spinners() <- s
 	}
 }
@@ -128,8 +103,8 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound
 		return false
 	}
 	defer s.reading.Store(false)
-	began, q, patience := time.Now(), &s.queue, s.nextPatience()
-	if patience == 0 && s.brief || !q.open() {
+	began, q := time.Now(), &s.queue
+	if !q.open() {
 		return false
 	}
 	var watched landing
@@ -146,7 +121,7 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound
 	if !q.submit(file, target, offset) {
 		return false
 	}
-	for asks := watched != nil; !q.hasEnded() && time.Since(began) < patience; {
+	for asks := watched != nil; s.slowLead < slowDisk && !q.hasEnded() && time.Since(began) < longestRead; {
 		if asks && watched.copyIfFull(into) {
 			if took := time.Since(began); isSound() {
 				s.noteRead(took)
@@ -161,25 +136,10 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound
 	return read == len(into)
 }
 
-// nextPatience returns how long to wait for the next read without sleeping.
-func (s *Spinner) nextPatience() time.Duration {
-	switch s.reads++; {
-	case s.brief && (s.vainLead < slowDisk || s.reads%retryEvery == 0):
-		return briefRead
-	case !s.brief && s.slowLead < slowDisk:
-		return longestRead
-	}
-	return 0
-}
-
 func (s *Spinner) noteRead(took time.Duration) {
-	lead, limit := &s.slowLead, longestRead
-	if s.brief {
-		lead, limit = &s.vainLead, briefRead
-	}
-	if took > limit {
-		*lead = min(*lead+1, 2*slowDisk)
+	if took > longestRead {
+		s.slowLead = min(s.slowLead+1, 2*slowDisk)
 	} else {
-		*lead = max(*lead-2, 0)
+		s.slowLead = max(s.slowLead-2, 0)
 	}
 }
