@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// chainAfter so many faults in a row of one thread, the next are worth a move to the disk's core.
+	// chainAfter so many faults in a row of one thread, its worker stays for the next.
 	chainAfter = 4
 	// chainGapMillis without a message end a chain. That is past the kernel's next tick, so the wait sets no timer of the processor's.
 	chainGapMillis = 5
 )
 
 // serveChain serves the space's message. On a node with cores to spare it does not sleep for the disk, and it stays with
-// a thread that faults again and again. The two then take turns on the disk's core, which never halts.
+// a thread that faults again and again. The two then take turns on one core, which never halts.
 func (s *space) serveChain(wk *worker) {
 	p := s.pager
 	var spinner *urgent.Spinner
@@ -29,7 +29,7 @@ func (s *space) serveChain(wk *worker) {
 			p.ctx.Err() != nil || !p.quote().spins || p.server.laneFor(p) != wk.lane {
 			return
 		}
-		if spinner.Sit(p.quote().diskCore); !s.awaitMessage(wk.lane) {
+		if !s.awaitMessage(wk.lane) {
 			return
 		}
 		p.followedFaults.Add(1)

@@ -16,5 +16,5 @@
 // only where a page is shown; see followMove. A few rare calls that neither can follow are held by a seccomp
 // filter until nothing in their range is pending; see TrapFilter.
 //
-// Lock order: copies.mu; space.mu, a parent's before its fork's, then object.mu, then tree.mu or tree.tagging; watch.mu, then usage.mu. No lock is held during a disk read.
+// Lock order: copies.mu; glimpses.mu; space.mu, a parent's before its fork's, then object.mu, then tree.mu or tree.tagging; watch.mu, then usage.mu. No lock is held during a disk read.
 package pager

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell/internal/engine/policy"
-	"tidewell/internal/engine/urgent"
 )
 
 // quoteLife is how long a quote serves before the next is asked for.
@@ -20,7 +19,6 @@ type quote struct {
 	policy.Prices
 	memoryIsShort bool
 	spins         bool // waiting without sleeping takes no core that others want
-	diskCore      int  // see urgent.DiskCore
 	at            time.Time
 	outdated      atomic.Bool
 }
@@ -29,16 +27,16 @@ type quote struct {
 func (p *Pager) quote() *quote {
 	q := p.lastQuote.Load()
 	if time.Since(q.at) > quoteLife && q.outdated.CompareAndSwap(false, true) {
-		p.tasks.Go(func() { p.askForQuote(urgent.DiskCore(p.dir)) })
+		p.tasks.Go(p.askForQuote)
 	}
 	return q
 }
 
-func (p *Pager) askForQuote(diskCore int) {
+func (p *Pager) askForQuote() {
 	node, stack := p.opts.Pace, p.opts.Stack
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
 		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < spinPressure, diskCore: diskCore, at: time.Now(),
+		spins: prices.Pressure < spinPressure, at: time.Now(),
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A virtual processor that has gone idle takes as long to wake as a read takes, and far longer on a busy host. So a
@@ -24,8 +22,7 @@ const (
 type Spinner struct {
 	queue    queue
 	reading  atomic.Bool
-	slowLead int          // of its last reads; at most twice slowDisk
-	cores    *unix.CPUSet // the thread's own, while it is seated
+	slowLead int // of its last reads; at most twice slowDisk
 }
 
 // spinners leave most cores to others. Their rings are never freed, since that takes the kernel tens of milliseconds.
@@ -36,9 +33,6 @@ var spinners = sync.OnceValue(func() chan *Spinner {
 	}
 	return free
 })
-
-// seated says that a Spinner has the disk's core.
-var seated atomic.Bool
 
 // Spin returns nil if enough threads spin, or t is nil. End it on the same thread.
 func (t *Thread) Spin() (s *Spinner) {
@@ -52,32 +46,10 @@ func (t *Thread) Spin() (s *Spinner) {
 	return s
 }
 
-// Sit moves the thread to a core until End, unless it may not use that, or another Spinner sits. -1 is none.
-func (s *Spinner) Sit(core int) {
-	if s == nil || s.cores != nil || core < 0 || !seated.CompareAndSwap(false, true) {
-		return
-	}
-	var all, one unix.CPUSet
-	if one.Set(core); unix.SchedGetaffinity(0, &all) == nil && all.IsSet(core) && unix.SchedSetaffinity(0, &one) == nil {
-		s.cores = &all
-	} else {
-		seated.Store(false)
-	}
-}
-
 // End does nothing for nil.
 func (s *Spinner) End() {
 	if s != nil {
-		s.standUp()
 		spinners() <- s
-	}
-}
-
-func (s *Spinner) standUp() {
-	if s.cores != nil {
-		_ = unix.SchedSetaffinity(0, s.cores) // it fails only if the thread's cgroup has lost them all
-		s.cores = nil
-		seated.Store(false)
 	}
 }
 

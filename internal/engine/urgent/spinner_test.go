@@ -56,33 +56,6 @@ func TestSpinnersLeaveMostCoresToOthers(t *testing.T) {
 	}
 }
 
-func TestOneSpinnerSitsAndGetsItsCoresBack(t *testing.T) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	cores := func() (set unix.CPUSet) {
-		require.NoError(t, unix.SchedGetaffinity(0, &set))
-		return set
-	}
-	all, own, foreign := cores(), 0, 0
-	for ; !all.IsSet(own); own++ {
-	}
-	for ; all.IsSet(foreign); foreign++ {
-	}
-	var first, second Spinner
-	first.Sit(foreign)
-	require.Equal(t, all, cores())
-
-	first.Sit(own)
-	second.Sit(own)
-	second.standUp()
-	var one unix.CPUSet
-	one.Set(own)
-	require.Equal(t, one, cores())
-	first.standUp()
-	require.Equal(t, all, cores())
-	require.False(t, seated.Load())
-}
-
 func TestASpinnerGivesUpOnASlowDiskButNotForStalls(t *testing.T) {
 	var s Spinner
 	spinsAfter := func(reads ...time.Duration) bool {
@@ -96,31 +69,4 @@ func TestASpinnerGivesUpOnASlowDiskButNotForStalls(t *testing.T) {
 	require.True(t, spinsAfter(longestRead/3, 20*time.Millisecond))
 	require.False(t, spinsAfter(2*longestRead))
 	require.True(t, spinsAfter(longestRead/3))
-}
-
-func TestADiskHasACoreOnlyIfOneTakesNearlyAllItsInterrupts(t *testing.T) {
-	root := t.TempDir()
-	write := func(path, text string) {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, path)), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(root, path), []byte(text+"\n"), 0o600))
-	}
-	for _, path := range []string{"pci/msi_irqs/35", "pci/msi_irqs/36", "pci/virtio1/block/vda/vda1/dev", "virtual/block/dm-0/dev"} {
-		write("sys/devices/"+path, "")
-	}
-	write("sys/dev/block/none", "")
-	require.NoError(t, os.Symlink("../../devices/pci/virtio1/block/vda/vda1", filepath.Join(root, "sys/dev/block/254:1")))
-	require.NoError(t, os.Symlink("../../devices/virtual/block/dm-0", filepath.Join(root, "sys/dev/block/253:0")))
-	write("sys/kernel/irq/35/per_cpu_count", "2,0,0,0")
-	write("sys/kernel/irq/36/per_cpu_count", "0,0,0,900")
-	write("proc/irq/36/effective_affinity_list", "3")
-	disk := unix.Mkdev(254, 1)
-	require.Equal(t, 3, findDiskCore(root, disk))
-	require.Equal(t, -1, findDiskCore(root, unix.Mkdev(253, 0)), "it has no interrupts of its own")
-	require.Equal(t, -1, findDiskCore(root, unix.Mkdev(0, 25)), "it is no disk")
-
-	write("proc/irq/36/effective_affinity_list", "0-3")
-	require.Equal(t, -1, findDiskCore(root, disk))
-	write("proc/irq/36/effective_affinity_list", "3")
-	write("sys/kernel/irq/35/per_cpu_count", "800,0,0,0")
-	require.Equal(t, -1, findDiskCore(root, disk), "it has a queue for each core")
 }
