@@ -21,8 +21,6 @@ const (
 type demand struct {
 	open   []time.Time // since when each request inside has been waited for, oldest first
 	wokeAt time.Time   // zero after the first answer
-	// loadedBytes are what that wake has asked for as working sets.
-	loadedBytes int
 
 	// pending counts the requests that came in since the stack last rested. Streams and long polls drop out so.
 	pending     int

@@ -182,7 +182,7 @@ func (d *disk) letIn(c *caller, now time.Time) {
 			d.board.Load().beginWake(tagOf(c.stack), m.wokeAt)
 		}
 	} else if !m.isWaking(now) {
-		m.wokeAt, m.activeAt, m.loadedBytes = c.arrived, now, 0
+		m.wokeAt, m.activeAt = c.arrived, now
 		d.board.Load().beginWake(tagOf(c.stack), now)
 	}
 }
