@@ -34,7 +34,8 @@ func (s Sample) path() (steps []step) {
 	add("claim", readyMS-share*rebuildMS)
 	add("servers", calledMS)
 	add("timers", ms["app-timers"]+ms["app-queries"])
-	if calledMS > 0 {
+	_, awaitedDB := ms["app-database"] // perhaps too briefly to show
+	if _, awaitedOthers := ms["app-neighbours"]; awaitedDB || awaitedOthers {
 		add("late-servers", 0)
 	} else {
 		add("late-servers", ms["db"]+ms["cache"])

@@ -79,6 +79,11 @@ func TestAWaitIsSplitAlongItsLongerBranch(t *testing.T) {
 	require.Equal(t, map[string]float64{"route": 10, "claim": 80, "servers": 10, "app-faults": 30, "server-faults": 20, "running": 50}, split(80, 10))
 }
 
+func TestAServerThatWasUpInTimeIsNotLate(t *testing.T) {
+	sample := Sample{WaitMS: 200, PhasesMS: map[string]float64{"held": 100, "app": 100, "app-rebuild": 100, "app-database": 0, "db": 60}}
+	require.Subset(t, sample.path(), []step{{"late-servers", 0}, {"running", 100}})
+}
+
 func TestAStormsLastLineHasItsCounts(t *testing.T) {
 	r := &Report{Headline: "storm"}
 	for i := range 20 {
