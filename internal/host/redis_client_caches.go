@@ -2,18 +2,17 @@ package host
 
 import (
 	"context"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
-
-	"tidewell/internal/host/cacheconn"
 )
 
 // A client that caches keys learns of an expiry only when Redis comes across the key. After a sleep in which many have expired, that takes seconds.
-// So a wake has Redis visit its keys. If those are many, it has the clients forget the ones that they hold, which is mostly done before the sleep.
+// So a wake has Redis visit its keys. If those are many and the clients hold few, it has the clients forget theirs.
 
 const (
 	// trackingNote in the cache's /tmp says whether it had such a client at its sleep, so that no other wake needs to ask.
@@ -24,6 +23,8 @@ const (
 	visitKeys = `redis.call('SELECT', ARGV[1]) return redis.call('SCAN', ARGV[2], 'COUNT', 10000)[1]`
 	// fewKeys are visited in some 10 ms.
 	fewKeys = 10000
+	// fewHeld are forgotten as soon. With many more, a request could overtake the notice that matters.
+	fewHeld = 2000
 	// trackedLimit is the setting beyond which Redis has clients forget keys, a few hundred before each command.
 	trackedLimit = "tracking-table-max-keys"
 	// lastTracked takes the one place that the lowest limit leaves. It is only ever read.
@@ -32,37 +33,24 @@ const (
 
 var hasExpiries = regexp.MustCompile(`(?m)^db(\d+):keys=(\d+),expires=[1-9]`)
 
-// clientCaches is what may go stale in a sleep.
-type clientCaches struct {
-	databases   []string // that have expiries
-	keys        int      // in those
-	areEmpty    bool
-	hearAllKeys bool // as in BCAST mode, in which Redis does not know what a client holds
-}
+var trackedKeys = regexp.MustCompile(`(?m)^tracking_total_keys:(\d+)`)
 
-func lookAtClientCaches(ctx context.Context, cache *redis.Client) (c clientCaches, _ error) {
-	keyspace, err := cache.Info(ctx, "keyspace").Result()
-	for _, db := range hasExpiries.FindAllStringSubmatch(keyspace, -1) {
-		keys, _ := strconv.Atoi(db[2])
-		c.databases, c.keys = append(c.databases, db[1]), c.keys+keys
+// countHeld returns how many keys the clients may have cached. Redis does not know that of one in BCAST mode.
+func countHeld(stats string) int {
+	count := trackedKeys.FindStringSubmatch(stats)
+	if count == nil || !strings.Contains(stats, "\ntracking_total_prefixes:0\r") {
+		return math.MaxInt
 	}
-	stats := cache.Info(ctx, "stats").Val()
-	c.hearAllKeys = !strings.Contains(stats, "\ntracking_total_prefixes:0\r")
-	c.areEmpty = !c.hearAllKeys && strings.Contains(stats, "\ntracking_total_keys:0\r")
-	return c, err
-}
-
-func (c clientCaches) areBestForgotten() bool {
-	return !c.areEmpty && !c.hearAllKeys && c.keys > fewKeys
+	held, _ := strconv.Atoi(count[1])
+	return held
 }
 
 // noteTracking comes before a freeze. In doubt there is such a client.
-func noteTracking(ctx context.Context, cache *redis.Client, p *process) (isTracking bool) {
-	isTracking = !strings.Contains(cache.Info(ctx, "clients").Val(), "\ntracking_clients:0\r")
+func noteTracking(ctx context.Context, cache *redis.Client, p *process) {
+	isTracking := !strings.Contains(cache.Info(ctx, "clients").Val(), "\ntracking_clients:0\r")
 	if isTracking || p.note(trackingNote) != "" {
 		p.writeNote(trackingNote, strconv.FormatBool(isTracking))
 	}
-	return isTracking
 }
 
 // announceExpiries returns once a woken cache has told its clients to forget the keys that expired in the sleep.
@@ -74,12 +62,25 @@ func (c *redisPart) announceExpiries(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, expiryPatience)
 	defer cancel()
 	access := c.access(p.dialUnlessFrozen)
-	if settled, err := forgetIfBest(ctx, access); settled && err == nil {
+	var databases []string // that have expiries
+	var keys, held int
+	err := access.Use(ctx, func(cache *redis.Client) error {
+		keyspace, err := cache.Info(ctx, "keyspace").Result()
+		for _, db := range hasExpiries.FindAllStringSubmatch(keyspace, -1) {
+			count, _ := strconv.Atoi(db[2])
+			databases, keys = append(databases, db[1]), keys+count
+		}
+		held = countHeld(cache.Info(ctx, "stats").Val())
+		return err
+	})
+	if err != nil || keys == 0 || held == 0 {
+		return err
+	}
+	if keys > fewKeys && held <= fewHeld && access.Use(ctx, func(cache *redis.Client) error { return forgetTracked(ctx, cache) }) == nil {
 		return nil
 	}
-	return access.Use(ctx, func(cache *redis.Client) error {
-		caches, err := lookAtClientCaches(ctx, cache)
-		for _, db := range caches.databases {
+	return access.Use(ctx, func(cache *redis.Client) (err error) {
+		for _, db := range databases {
 			for cursor, isFirst := "0", true; err == nil && (isFirst || cursor != "0"); isFirst = false {
 				cursor, err = cache.Eval(ctx, visitKeys, nil, db, cursor).Text()
 			}
@@ -88,23 +89,10 @@ func (c *redisPart) announceExpiries(ctx context.Context) error {
 	})
 }
 
-// forgetIfBest reports whether no client is left with a key that could have expired.
-func forgetIfBest(ctx context.Context, access cacheconn.Access) (settled bool, err error) {
-	err = access.Use(ctx, func(cache *redis.Client) error {
-		caches, err := lookAtClientCaches(ctx, cache)
-		if settled = caches.areEmpty || len(caches.databases) == 0; err != nil || !caches.areBestForgotten() {
-			return err
-		}
-		settled = true
-		return forgetTracked(ctx, cache)
-	})
-	return settled, err
-}
-
 // forgetTracked has Redis send the usual notice for each key that a client holds.
 // Each round is one write, which Redis reads whole, so the app's limit is put back even if ctx ends.
 func forgetTracked(ctx context.Context, cache *redis.Client) error {
-	const commandsARound = 16
+	const commandsARound = 8
 	settings, err := cache.ConfigGet(ctx, trackedLimit).Result()
 	for isDone := false; err == nil && !isDone; {
 		round := cache.Pipeline()

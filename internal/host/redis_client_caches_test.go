@@ -35,10 +35,9 @@ func TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest(t *testin
 	t.Parallel()
 	// Redis seldom comes across one expired key among so many others.
 	for name, c := range map[string]struct {
-		mode    string
-		keys    int
-		rereads bool // once, when it is told to forget
-	}{"many keys": {"", 100000, false}, "read again": {"", 100000, true}, "few keys": {"", fewKeys - 1, false}, "broadcast": {"BCAST", 100000, false}} {
+		mode string
+		keys int
+	}{"many keys": {"", 100000}, "few keys": {"", fewKeys - 1}, "broadcast": {"BCAST", 100000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := trackingStack(t, c.mode, c.keys)
@@ -46,9 +45,6 @@ func TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest(t *testin
 			expired := time.After(4 * time.Second)
 			s.eval(`cache.write("GET session\r\n")`)
 			eventually(t, "the key is read", func() bool { return s.eval(`/(alice|\n_)\r\n/.test(heard)`) == "true" })
-			if c.rereads {
-				s.eval(`cache.once("data", () => cache.write("GET session\r\n")), 1`)
-			}
 			s.sleep()
 			<-expired
 			require.Equal(t, "false", s.eval(`heard.lastIndexOf("alice") > heard.lastIndexOf("invalidate\r\n*1\r\n$7\r\nsession")`))
@@ -56,24 +52,35 @@ func TestAClientHearsOfTheKeysThatExpiredInASleepBeforeTheFirstRequest(t *testin
 	}
 }
 
-func TestAWakeVisitsNoKeysOfALargeCacheAndItsClientsForgetTheirs(t *testing.T) {
+// holdKeys has the app read the first so many.
+func (s *testStack) holdKeys(t *testing.T, count int) {
+	s.eval(fmt.Sprintf(`for (let i = 1; i <= %d; i++) cache.write("GET " + i + "\r\n"); cache.write("PING\r\n")`, count))
+	eventually(t, "the keys are read", func() bool { return s.eval(`heard.endsWith("+PONG\r\n")`) == "true" })
+}
+
+func TestAWakeVisitsNoKeysOfALargeCacheAndItsClientsForgetTheirFew(t *testing.T) {
 	t.Parallel()
-	const held = 15000 // more than one round's
 	s := trackingStack(t, "", 2*fewKeys)
 	require.NoError(t, s.redis("CONFIG", "SET", trackedLimit, 123456).Err())
-	s.eval(fmt.Sprintf(`for (let i = 1; i <= %d; i++) cache.write("GET " + i + "\r\n"); cache.write("PING\r\n")`, held))
-	eventually(t, "the keys are read", func() bool { return s.eval(`heard.endsWith("+PONG\r\n")`) == "true" })
+	s.holdKeys(t, fewHeld)
 	require.False(t, s.scansOfAWake())
-	eventually(t, "each key is taken back", func() bool { return s.eval(`heard.split("invalidate\r\n*1\r\n").length - 1`) == fmt.Sprint(held) })
+	eventually(t, "each key is taken back", func() bool { return s.eval(`heard.split("invalidate\r\n*1\r\n").length - 1`) == fmt.Sprint(fewHeld) })
 	require.Contains(t, s.redis("CONFIG", "GET", trackedLimit).String(), "123456")
+}
+
+func TestAClientThatHoldsManyKeysIsNotFloodedWithNotices(t *testing.T) {
+	t.Parallel()
+	s := trackingStack(t, "", 2*fewKeys)
+	s.holdKeys(t, fewHeld+1)
+	require.True(t, s.scansOfAWake())
+	require.Equal(t, "false", s.eval(`heard.includes("invalidate")`))
 }
 
 func TestAClientKeepsTheLiveKeysOfASmallCacheOverASleep(t *testing.T) {
 	t.Parallel()
 	s := trackingStack(t, "", 10)
 	require.False(t, s.scansOfAWake(), "it holds none")
-	s.eval(`cache.write("GET 1\r\nPING\r\n")`)
-	eventually(t, "the key is read", func() bool { return s.eval(`heard.endsWith("+PONG\r\n")`) == "true" })
+	s.holdKeys(t, 1)
 	require.True(t, s.scansOfAWake())
 	require.Equal(t, "false", s.eval(`heard.includes("invalidate")`))
 }

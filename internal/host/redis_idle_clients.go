@@ -23,7 +23,7 @@ const (
 	liftNote = "timeout"
 )
 
-// beforeFreeze lifts the timeout, and sees to clients that cache keys.
+// beforeFreeze lifts the timeout, and notes whether clients cache keys.
 func (c *redisPart) beforeFreeze(ctx context.Context) {
 	p := c.current()
 	if p == nil || p.frozen != nil {
@@ -37,10 +37,9 @@ func (c *redisPart) beforeFreeze(ctx context.Context) {
 		}
 	}
 	var seconds int
-	var isTracking bool
 	dial := func(ctx context.Context) (net.Conn, error) { return p.net.box.Probe(ctx, p.Port) }
 	_ = c.access(dial).Use(ctx, func(cache *redis.Client) error { // the app may have barred that
-		isTracking = noteTracking(ctx, cache, p)
+		noteTracking(ctx, cache, p)
 		return changeIdleTimeout(ctx, cache, func(set int) int {
 			if seconds = set % liftSeconds; seconds == 0 {
 				return set
@@ -48,9 +47,6 @@ func (c *redisPart) beforeFreeze(ctx context.Context) {
 			return seconds + liftSeconds
 		})
 	})
-	if isTracking {
-		_, _ = forgetIfBest(ctx, c.access(dial)) // the wake does what is left
-	}
 	if seconds == 0 {
 		return
 	}
