@@ -14,6 +14,8 @@ import (
 const (
 	// longestRead is how long a read is waited for without sleeping. A slower one gains little.
 	longestRead = 300 * time.Microsecond
+	// longestWatch is that for one that may end early. Behind large reads, its interrupt may wait for the later ones too.
+	longestWatch = 1200 * time.Microsecond
 	// Once slow reads lead by slowDisk, none is waited for so. A busy host delays a few reads by much, and a slow disk all.
 	slowDisk = 16
 )
@@ -83,17 +85,17 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound
 	if isSound != nil {
 		watched = q.prepareLanding(len(into))
 	}
-	target := []byte(watched)
+	target, patience := []byte(watched), longestWatch
 	if watched == nil {
 		var pinner runtime.Pinner // the kernel has the buffer until the event has come
 		pinner.Pin(&into[0])
 		defer pinner.Unpin()
-		target = into
+		target, patience = into, longestRead
 	}
 	if !q.submit(file, target, offset) {
 		return false
 	}
-	for asks := watched != nil; s.slowLead < slowDisk && !q.hasEnded() && time.Since(began) < longestRead; {
+	for asks := watched != nil; s.slowLead < slowDisk && !q.hasEnded() && time.Since(began) < patience; {
 		if asks && watched.copyIfFull(into) {
 			if took := time.Since(began); isSound() {
 				s.noteRead(took)
