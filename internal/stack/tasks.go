@@ -133,14 +133,16 @@ func (s *session) tearDown(sealed bool) error {
 	m, cause := s.manager, context.Cause(s.Context())
 	m.Pace.EndWake(string(s.ID))
 	var state ledger.State
-	endCopy := func() {}
+	endCopy, booted := func() {}, false
 	if sealed {
+		instance := s.Running()
+		booted = instance != nil && instance.Part(app.Web).Origin == host.FromBoot
 		state = s.State() // now, since the standby may claim it meanwhile
 		endCopy = s.copyBesideTearDown(state)
 	}
 	s.TearDown(func() {
 		if endCopy(); sealed {
-			m.Keeper.AfterSeal(s.ID, state)
+			m.Keeper.AfterSeal(s.ID, state, booted)
 			m.note(s.ID, func(n *notes) { n.expected = false; s.noteSleep(n) })
 			return
 		}

@@ -76,6 +76,7 @@ type Keeper struct {
 // notes are what a Keeper has in mind about one stack. To lose them costs only time.
 type notes struct {
 	standby   standbyCopy
+	third     standbyCopy
 	preferred peer.ID // see Prefer
 	upkeep    *upkeep
 }
@@ -123,13 +124,13 @@ type upkeep struct {
 
 // AfterSeal drops the older images, and starts to copy and compact the new ones.
 // The stack's session must not have ended yet, so that no wake is using the folder.
-func (k *Keeper) AfterSeal(id app.ID, state ledger.State) {
+func (k *Keeper) AfterSeal(id app.ID, state ledger.State, booted bool) {
 	k.stopUpkeep(id)
 	if err := k.Images.Prune(id, state.Sealed); err != nil {
 		k.Logger.Warn("old images could not be removed", "stack", id, "error", err)
 	}
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
-		k.note(id, func(n *notes) { n.upkeep = k.startUpkeep(id, state, n.standby.epoch != state.Epoch) })
+		k.note(id, func(n *notes) { n.upkeep = k.startUpkeep(id, state, n.standby.epoch != state.Epoch, booted) })
 	}
 }
 
@@ -152,7 +153,7 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 	k.IfAtRest(id, func() {
 		k.note(id, func(n *notes) {
 			if now.Revision == state.Revision && n.upkeep == nil {
-				n.upkeep = k.startUpkeep(id, state.State, true)
+				n.upkeep = k.startUpkeep(id, state.State, true, false)
 			}
 		})
 	})
@@ -177,7 +178,7 @@ func (k *Keeper) AnswersFor(id app.ID, state ledger.State) bool {
 }
 
 // startUpkeep needs mu.
-func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upkeep {
+func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy, booted bool) *upkeep {
 	ctx, cancel := context.WithCancel(k.ctx)
 	job := &upkeep{cancel, make(chan struct{}), make(chan struct{})}
 	k.background.Go(func() {
@@ -186,7 +187,7 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upk
 			err = k.PushToStandby(context.WithValue(ctx, spareKey{}, !k.HasLeft(id)), id, state)
 		}
 		if close(job.copied); !k.HasLeft(id) {
-			k.seeToOthers(ctx, id, state)
+			k.seeToOthers(ctx, id, state, booted)
 			err = errors.Join(err, k.Copies.Compact(ctx, id, state.Sealed))
 		}
 		if err != nil && ctx.Err() == nil {
@@ -200,11 +201,13 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upk
 }
 
 // seeToOthers follows a copy to the standby. Without one, the others' earlier images may yet spare most of it.
-func (k *Keeper) seeToOthers(ctx context.Context, id app.ID, state ledger.State) {
+func (k *Keeper) seeToOthers(ctx context.Context, id app.ID, state ledger.State, booted bool) {
 	standby := k.StandbyOf(id, state)
 	for _, node := range k.OtherReplicas(id) {
 		if standby != 0 && node != standby {
-			k.dropSpent(ctx, id, state.Sealed, node)
+			if k.dropSpent(ctx, id, state.Sealed, node); booted {
+				k.copyToThird(ctx, id, state, node)
+			}
 		}
 	}
 }
