@@ -1,12 +1,9 @@
 package stack
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewell/internal/peer"
@@ -16,11 +13,6 @@ import (
 // comingChannel tells an entry that the sender is waking a stack for it.
 const comingChannel = "stack.coming"
 
-const (
-	wakeDelayCall             = "stack.wake-delay"
-	calmDelay, choicePatience = 20 * time.Millisecond, 15 * time.Millisecond
-)
-
 var errNoOffer = declined(errors.New("no offer was made"))
 
 // offer is a wake that is being offered. Requests that come meanwhile go the same way,
@@ -28,8 +20,6 @@ var errNoOffer = declined(errors.New("no offer was made"))
 type offer struct {
 	within   time.Duration
 	requests int // guarded by Manager.mu
-	choose   sync.Once
-	to       peer.ID
 }
 
 // wakeSigns says how well this node would do a wake.
@@ -67,50 +57,20 @@ func (m *Manager) offerWake(ctx context.Context, ask Ask, epoch uint64, here fun
 		}
 	})
 	round.Within = current.within
-	current.choose.Do(func() { current.to = m.quickestOf(ctx, round.Nodes) })
-	return m.relayTo(ctx, current.to, relay{Ask: ask, Epoch: epoch, Terms: round.Terms}, round.Patience)
+	return m.relayTo(ctx, round.Nodes[0], relay{Ask: ask, Epoch: epoch, Terms: round.Terms}, round.Patience)
 }
 
 // equalFor names a node, if any, on which the stack would lose no more than here: the standby, or the other survivor if it must boot anyway.
 func (m *Manager) equalFor(ask Ask, epoch uint64) home.Round {
 	state, _ := m.Peek(ask.ID)
 	if standby := m.Keeper.StandbyOf(ask.ID, state.State); standby != 0 {
-		holders := []peer.ID{standby}
-		if third := m.Keeper.ThirdOf(ask.ID, state.State); third != 0 {
-			holders = append(holders, third)
-		}
-		return home.Round{Nodes: holders, Patience: home.PatienceWithImage, Terms: home.Terms{Above: home.AnyNode}}
+		return home.Round{Nodes: []peer.ID{standby}, Patience: home.PatienceWithImage, Terms: home.Terms{Above: home.AnyNode}}
 	}
 	survivors := slices.DeleteFunc(m.otherReplicas(ask.ID), func(node peer.ID) bool { return node == state.Owner })
 	if ask.OwnerSilent && state.Open && state.Epoch == epoch && state.Owner != m.self {
 		return home.Round{Nodes: survivors, Patience: home.PatienceAsleep} // a claim here would wait for it too
 	}
 	return home.Round{}
-}
-
-// quickestOf takes the first node that answers with next to no delay, or else the one with the least.
-func (m *Manager) quickestOf(ctx context.Context, nodes []peer.ID) peer.ID {
-	if len(nodes) == 1 {
-		return nodes[0]
-	}
-	var mu sync.Mutex
-	best, least := nodes[0], time.Duration(math.MaxInt64)
-	calm := peer.FirstToAgree(ctx, nodes, choicePatience, func(ctx context.Context, node peer.ID) bool {
-		delay, err := peer.Call[time.Duration](ctx, m.Peers, node, wakeDelayCall, struct{}{})
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil && delay < least {
-			best, least = node, delay
-		}
-		return err == nil && delay < calmDelay
-	})
-	mu.Lock()
-	defer mu.Unlock()
-	return cmp.Or(calm, best)
-}
-
-func (m *Manager) serveWakeDelay(context.Context, peer.ID, struct{}) (time.Duration, error) {
-	return m.Pace.WakeDelay(), nil
 }
 
 // tellEntry lets an entry that has asked another node connect to this one during the wake, and not after it.

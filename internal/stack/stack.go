@@ -150,7 +150,6 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, stoppingCall, m.serveStopping)
 	peer.Handle(m.Peers, closingCall, m.serveClosing)
 	peer.Handle(m.Peers, expectCall, m.serveExpect)
-	peer.Handle(m.Peers, wakeDelayCall, m.serveWakeDelay)
 	peer.Handle(m.Peers, diskDelayCall, m.serveDiskDelay)
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)

@@ -133,16 +133,14 @@ func (s *session) tearDown(sealed bool) error {
 	m, cause := s.manager, context.Cause(s.Context())
 	m.Pace.EndWake(string(s.ID))
 	var state ledger.State
-	endCopy, booted := func() {}, false
+	endCopy := func() {}
 	if sealed {
-		instance := s.Running()
-		booted = instance != nil && instance.Part(app.Web).Origin == host.FromBoot
 		state = s.State() // now, since the standby may claim it meanwhile
 		endCopy = s.copyBesideTearDown(state)
 	}
 	s.TearDown(func() {
 		if endCopy(); sealed {
-			m.Keeper.AfterSeal(s.ID, state, booted)
+			m.Keeper.AfterSeal(s.ID, state)
 			m.note(s.ID, func(n *notes) { n.expected = false; s.noteSleep(n) })
 			return
 		}

@@ -76,7 +76,6 @@ type Keeper struct {
 // notes are what a Keeper has in mind about one stack. To lose them costs only time.
 type notes struct {
 	standby   standbyCopy
-	third     standbyCopy
 	preferred peer.ID // see Prefer
 	upkeep    *upkeep
 }
@@ -124,13 +123,13 @@ type upkeep struct {
 
 // AfterSeal drops the older images, and starts to copy and compact the new ones.
 // The stack's session must not have ended yet, so that no wake is using the folder.
-func (k *Keeper) AfterSeal(id app.ID, state ledger.State, booted bool) {
+func (k *Keeper) AfterSeal(id app.ID, state ledger.State) {
 	k.stopUpkeep(id)
 	if err := k.Images.Prune(id, state.Sealed); err != nil {
 		k.Logger.Warn("old images could not be removed", "stack", id, "error", err)
 	}
 	if slices.ContainsFunc(app.Parts, state.HasImage) {
-		k.note(id, func(n *notes) { n.upkeep = k.startUpkeep(id, state, n.standby.epoch != state.Epoch, booted) })
+		k.note(id, func(n *notes) { n.upkeep = k.startUpkeep(id, state, n.standby.epoch != state.Epoch) })
 	}
 }
 
@@ -153,7 +152,7 @@ func (k *Keeper) Tend(ctx context.Context, id app.ID) {
 	k.IfAtRest(id, func() {
 		k.note(id, func(n *notes) {
 			if now.Revision == state.Revision && n.upkeep == nil {
-				n.upkeep = k.startUpkeep(id, state.State, true, false)
+				n.upkeep = k.startUpkeep(id, state.State, true)
 			}
 		})
 	})
@@ -178,7 +177,7 @@ func (k *Keeper) AnswersFor(id app.ID, state ledger.State) bool {
 }
 
 // startUpkeep needs mu.
-func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy, booted bool) *upkeep {
+func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy bool) *upkeep {
 	ctx, cancel := context.WithCancel(k.ctx)
 	job := &upkeep{cancel, make(chan struct{}), make(chan struct{})}
 	k.background.Go(func() {
@@ -187,7 +186,7 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy, booted bo
 			err = k.PushToStandby(context.WithValue(ctx, spareKey{}, !k.HasLeft(id)), id, state)
 		}
 		if close(job.copied); !k.HasLeft(id) {
-			k.seeToOthers(ctx, id, state, booted)
+			k.seeToOthers(ctx, id, state)
 			err = errors.Join(err, k.Copies.Compact(ctx, id, state.Sealed))
 		}
 		if err != nil && ctx.Err() == nil {
@@ -201,13 +200,11 @@ func (k *Keeper) startUpkeep(id app.ID, state ledger.State, needsCopy, booted bo
 }
 
 // seeToOthers follows a copy to the standby. Without one, the others' earlier images may yet spare most of it.
-func (k *Keeper) seeToOthers(ctx context.Context, id app.ID, state ledger.State, booted bool) {
+func (k *Keeper) seeToOthers(ctx context.Context, id app.ID, state ledger.State) {
 	standby := k.StandbyOf(id, state)
 	for _, node := range k.OtherReplicas(id) {
 		if standby != 0 && node != standby {
-			if k.dropSpent(ctx, id, state.Sealed, node); booted {
-				k.copyToThird(ctx, id, state, node)
-			}
+			k.dropSpent(ctx, id, state.Sealed, node)
 		}
 	}
 }

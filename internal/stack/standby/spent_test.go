@@ -56,7 +56,7 @@ func TestAFormerHolderDropsOnlyImagesThatCanNeverRun(t *testing.T) {
 					return state, c.failure
 				},
 			}}
-			k.seeToOthers(t.Context(), "shop", sealed, false)
+			k.seeToOthers(t.Context(), "shop", sealed)
 			require.Equal(t, !c.drops, image.Has(dir, spent))
 			for _, ref := range kept {
 				require.NoError(t, image.ReadStream(t.Context(), dir, ref, io.Discard, image.Options{}))
