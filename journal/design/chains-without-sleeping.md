@@ -1,6 +1,6 @@
 # A chain of faults is served without sleeping
 
-Topic: Speed under load. Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; [escorts](one-core-for-a-chain.md) have replaced that for messages.
+Topic: Speed under load. Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; [escorts](one-core-for-a-chain.md) have replaced that for messages, and [early reads](bytes-before-the-interrupt.md) the move to that core.
 
 ## The problem
 

@@ -52,6 +52,8 @@ Reading a message lets its sender go on, so no copy may be under way if it is an
 | Copy at real-time priority | A stream would use up the budget that faults need |
 | **Keep the lock, copy 16 pages at a time, and wait for the copier through a futex that lends it the waiter's priority** | Chosen. The futex only orders, and gives up after 2 ms, so the old lock still decides what is right |
 
+A fault can now [be served without reading its message](faults-beside-copies.md), and then waits for no copy.
+
 ## The disk's lock
 
 A fault takes its part of the lane's allowance with one atomic operation, and leaves the bookkeeping on a list for whoever holds the lock. A full lane queues as before, so slow disks keep their order.

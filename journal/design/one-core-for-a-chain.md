@@ -2,6 +2,8 @@
 
 Topic: Speed under load. A thread that is woken on a halted virtual processor waits for the host at every fault. It is now woken where its page was copied, which takes a third off a page load on a busy host, and little on a calm one.
 
+The move to the disk's core [has since gone](bytes-before-the-interrupt.md).
+
 ## The problem
 
 [On separate machines](../runs/fleet-share-on-machines.md) the late wakes were chains of faults on hosts that were short of processors. [The pager's worker stayed awake](chains-without-sleeping.md), but the app's own core halted at every fault.

@@ -15,6 +15,9 @@ filled. So stored neighbours are now cut from one mapping that has had a page. B
 
 **What that left.** A part that is mapped anew after the wake has no userfaultfd, so it does not join. Once it has been touched it has its own `anon_vma`, and never will. `realloc` does not do this.
 
+**From Linux 6.17 the failed call may have moved a part.** With `MREMAP_FIXED` and an unchanged size, the kernel moves mapping by mapping, and stops at the first that has a userfaultfd. So if the range begins with the new part, that is at the target although the call gives `EFAULT`.
+A tester, a model, saw that in 3 runs of 3, and not in one without a sleep.
+
 **A fix that we built and dropped.** `mmap(MAP_FIXED)` over registered memory waits until its unmap event is read. Before reading any event the pager asked the process's threads for such a call, and registered the new range.
 That made the script pass. But an event's kind is not known until it is read, so every `madvise` and `munmap` paid: with 50 threads about 1,400 µs against 50, and 8,500 beside one busy thread, while the process's faults waited.
 Allocators make those calls all the time, so that would stall ordinary apps to mend a rare one. It also missed a part that is mapped where nothing was, which sends no event.
