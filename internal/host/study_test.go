@@ -1,6 +1,7 @@
 package host
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -204,4 +205,24 @@ func TestADatabaseThatHadNoRequestWakesWithItsCatalogAndFillsBuffersAhead(t *tes
 	zeros := s.running()[app.DB].pager.Stats().ZeroFaults
 	run(db, "SELECT count(*) FROM bulk") // 400 pages
 	require.Less(t, s.running()[app.DB].pager.Stats().ZeroFaults-zeros, int64(100))
+}
+
+func TestTablesAreReadAheadOnlyForADatabaseThatHasHadNoVisitor(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	var reads atomic.Int64
+	s.spec.ReadBuffered = func() { reads.Add(1) }
+	wake := func() {
+		s.sleep()
+		require.NoError(t, s.Ensure(s.context(), app.DB))
+	}
+	require.NoError(t, s.Ensure(s.context(), app.DB))
+	wake()
+	eventually(t, "the first wake reads them", func() bool { return reads.Load() == 1 })
+	wake()
+	require.NoError(t, s.db.Restart(s.context(), "for the test"))
+	s.Attend("/")()
+	wake()
+	s.Kill() // which waits for any that is under way
+	require.EqualValues(t, 1, reads.Load())
 }

@@ -45,3 +45,14 @@ func TestACatalogThatKeepsGrowingStopsEarly(t *testing.T) {
 	assert.LessOrEqual(t, swelling, int64(48<<20))
 	assert.Less(t, swelling, overdraftOf("base/5/1259", 100<<20, 8<<10), "a catalog that gains a page")
 }
+
+func TestOnlyTablesAndIndexesAreRelations(t *testing.T) {
+	for file, want := range map[string][2]bool{
+		"pg/base/5/16384": {true, true}, "pg/base/5/16384_fsm": {true, true}, "pg/base/5/16390.1": {true, true},
+		"pg/base/5/1259": {true, false}, "pg/global/1262": {true, false},
+		"pg/base/5/pg_internal.init": {}, "pg/pg_xact/0000": {}, "pg/pg_wal/000000010000000000000003": {},
+	} {
+		isRelation, isOfApp := ClassifyRelation(file)
+		assert.Equal(t, want, [2]bool{isRelation, isOfApp}, file)
+	}
+}
