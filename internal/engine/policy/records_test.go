@@ -82,3 +82,30 @@ func TestAPageLoadMayHaveMoreRecordsUntilAQueueFormsBehindIt(t *testing.T) {
 	require.Equal(t, 2201, streamedAt(steps(map[int]int{0: 6, 2000: 1, 2200: 2})), "another came later")
 	require.Equal(t, ownFaults, streamedAt(steps(map[int]int{0: 1, 600: 3, 1200: 6})), "they came one by one")
 }
+
+func TestThickRecordsBuyTheirPartOfALargeHeapAndThinOnesNothing(t *testing.T) {
+	const part = heapPages / 8
+	onPart := func(touches int, node pace.Prices) (o outcome) {
+		f, bought := Forecast{Layers: sparseSkeleton{}}, make([]bool, heapPages)
+		for _, position := range scattered(touches, part) {
+			if bought[position] || f.Layers.IsPacked(position) {
+				continue
+			}
+			o.faults++
+			data := f.Fault(0, uint64(position), position, heapPages, PricesAt(node, 1, true)).Data
+			for i := data.Start; i < data.End; i++ {
+				if !bought[i] {
+					bought[i], o.installed = true, o.installed+1
+				}
+			}
+		}
+		return o
+	}
+	node := pace.Prices{Fault: 100 * time.Microsecond, Request: 40 * time.Microsecond, MB: 600 * time.Microsecond}
+	thick := onPart(4000, node)
+	require.Less(t, thick.faults, 1000)
+	require.LessOrEqual(t, thick.installed, part)
+	require.Less(t, onPart(250, node).installed, part/32)
+	node.Capped = true
+	require.Zero(t, onPart(4000, node).installed)
+}

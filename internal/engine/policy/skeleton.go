@@ -9,38 +9,41 @@ type Layers interface {
 	SkeletonIn(start, end int) (pages, diskPages int)
 }
 
-// skeletonSizes are the ranges whose skeleton is loaded beside the process, largest first.
-var skeletonSizes = [...]int{262144, 65536, 16384, 4096, 1024, 256}
+// boughtSizes are the ranges that are loaded beside the process, largest first.
+var boughtSizes = [...]int{262144, 65536, 16384, 4096, 1024, 256}
 
-// leastSkeletonFaults, outside a range's busiest quarter, are more than chance.
-const leastSkeletonFaults = 4
+// leastBuyingFaults, outside a range's busiest quarter, are more than chance.
+const leastBuyingFaults = 4
 
-// isBought reports whether the skeleton around a position is on its way.
-func (f *Forecast) isBought(position int) bool {
-	for _, size := range skeletonSizes {
-		if f.ranges[area{Around(position, size), true}].bought {
+// isBought reports whether the skeleton around a position, or else the data, is on its way.
+func (f *Forecast) isBought(position int, packed bool) bool {
+	for _, size := range boughtSizes {
+		if f.ranges[area{Around(position, size), packed}].bought {
 			return true
 		}
 	}
 	return false
 }
 
-// buySkeleton returns the largest range around a counted fault whose skeleton costs less than the faults to come, and that cost.
-func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range, cost float64) {
-	for i, size := range skeletonSizes {
-		a := area{Around(position, size), true}
+// buy returns the largest range around a counted fault whose pages of its kind cost less than the faults to come, and that cost.
+func (f *Forecast) buy(position int, packed bool, toCome float64, p Prices) (_ Range, cost float64) {
+	for i, size := range boughtSizes {
+		a := area{Around(position, size), packed}
 		t := f.ranges[a]
-		if t.spread() < leastSkeletonFaults {
+		if t.spread() < leastBuyingFaults {
 			continue
 		}
 		if t.cost == 0 {
 			pages, diskPages := f.Layers.SkeletonIn(a.Start, a.End)
+			if !packed {
+				pages, diskPages = size-pages, size
+			}
 			t.cost = float64(pages)*p.install + float64(diskPages)*p.page/largeReadGain
 		}
 		cost = max(t.cost-t.paid, 1)
 		t.bought = toCome*float64(t.spread())*p.fault >= cost
 		if f.ranges[a] = t; t.bought {
-			f.credit(position, skeletonSizes[:i], cost)
+			f.credit(position, packed, boughtSizes[:i], cost)
 			return a.Range, cost
 		}
 	}
@@ -48,9 +51,9 @@ func (f *Forecast) buySkeleton(position int, toCome float64, p Prices) (_ Range,
 }
 
 // credit books what a part has cost on the ranges of those sizes around it, whose rest is so much cheaper.
-func (f *Forecast) credit(position int, sizes []int, cost float64) {
+func (f *Forecast) credit(position int, packed bool, sizes []int, cost float64) {
 	for _, size := range sizes {
-		a := area{Around(position, size), true}
+		a := area{Around(position, size), packed}
 		t := f.ranges[a]
 		t.paid += cost
 		f.ranges[a] = t
