@@ -36,7 +36,17 @@ func (p *Pager) askForQuote() {
 	node, stack := p.opts.Pace, p.opts.Stack
 	prices := node.Prices()
 	p.lastQuote.Store(&quote{
-		Prices: policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()), memoryIsShort: node.Shortfall() > 0,
-		spins: prices.Pressure < spinPressure, at: time.Now(),
+		Prices:        policy.PricesAt(prices, node.Waiting(stack), p.hasRoomForAll()).Among(p.largeProcesses()),
+		memoryIsShort: node.Shortfall() > 0, spins: prices.Pressure < spinPressure, at: time.Now(),
 	})
+}
+
+// largeProcesses are taken for a server's workers.
+func (p *Pager) largeProcesses() (count int) {
+	for _, st := range p.stores[:len(p.originals)] {
+		if st.Pages() >= largeSetPages {
+			count++
+		}
+	}
+	return count
 }

@@ -80,6 +80,8 @@ func TestAPageLoadSoonBuysASkeletonThatOneRequestDoesWithout(t *testing.T) {
 	node := pace.Prices{Fault: 100 * time.Microsecond, Request: 25 * time.Microsecond, MB: 300 * time.Microsecond}
 	require.Less(t, onSkeleton(1200, PricesAt(node, 6, true)).faults, 75)
 	require.Zero(t, onSkeleton(64, PricesAt(node, 1, true)).installed)
+	require.Positive(t, onSkeleton(64, PricesAt(node, 6, true)).installed)
+	require.Zero(t, onSkeleton(64, PricesAt(node, 6, true).Among(6)).installed, "each worker has one of them")
 	node.Pressure = 1
 	require.Zero(t, onSkeleton(64, PricesAt(node, 6, true)).installed, "no processor is free to spare the faults")
 }
