@@ -30,21 +30,13 @@ type feed struct {
 // order says what to load, and through which space. The zero value asks for nothing.
 type order struct {
 	*destination
-	class   pace.Class
-	andData bool // not only the skeleton
+	class   pace.Class // the same for all of a feed
+	andData bool       // not only the skeleton
 }
 
 type destination struct {
 	space *space
 	place
-}
-
-// with returns an order for all that the two want.
-func (o order) with(other order) order {
-	if o.destination != nil {
-		other.class, other.andData = min(o.class, other.class), o.andData || other.andData
-	}
-	return other
 }
 
 // add orders the positions. If that is all of the store, the pages that have no position follow.
@@ -63,10 +55,10 @@ func (f *feed) add(positions policy.Range, o order, isRest bool) {
 		if f.portions[i].destination == nil {
 			f.left++
 		}
-		f.portions[i] = f.portions[i].with(o)
+		f.portions[i] = order{o.destination, o.class, o.andData || f.portions[i].andData}
 	}
 	if isRest {
-		if f.rest = o; o.class < pace.Load { // the background takes its time
+		if f.rest = o; o.class < pace.Load && f.booking == nil { // the background takes its time
 			f.booking = p.opts.Pace.BookLoad(p.sizeOf(o.store.pendingIn(o.limit)))
 		}
 	}
@@ -152,5 +144,5 @@ func (o order) load(positions policy.Range, booking *pace.Booking) error {
 			}
 		}
 	}
-	return p.image.LoadBeside(p.ctx, o.class, wants, o.space.putter(max(o.class, pace.Likely), o.object, booking))
+	return p.image.LoadBeside(p.ctx, o.class, wants, o.space.putter(o.class, o.object, booking))
 }

@@ -16,5 +16,5 @@ func TestLoadsThatOverlapReadEachPageOnce(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return s.Pager.PendingPages() == 0 }, time.Minute, time.Millisecond)
 	s.do("scan", 0, heapPages)
-	require.Less(t, s.Pager.Stats().BytesRead, int64(2*heapMegabytes*megabyte))
+	require.Less(t, s.Pager.Stats().BytesRead, int64(3*heapMegabytes*megabyte), "only the portions under way may be read again")
 }
