@@ -56,7 +56,8 @@ func readsOfSkeleton(t *testing.T, dir string, ref Ref, content func(page uint64
 		return nil
 	}))
 	reads := 0
-	for range img.planLoad(skeleton) {
+	for _, err := range img.planLoad(skeleton) {
+		require.NoError(t, err)
 		reads++
 	}
 	return reads
