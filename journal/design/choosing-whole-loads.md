@@ -73,7 +73,7 @@ The light storm has kept its gain, though only the new code ran it. `mixed-storm
 
 ## The rule in full
 
-A part is **loaded whole** before it runs if that costs less than its faults would, and can end within 100 ms, or 200 with forked workers. A part whose working set is half of it gets any time.
+A part is **loaded whole** before it runs if that costs less than its faults would, and can end within 100 ms, or 200 with forked workers. A part whose working sets together are half of it gets any time.
 The cost of faults is learned from the part's paged wakes, and at first guessed from how well its memory packs. The node times its loads, so busy cores, a slow disk or other wakes leave more parts to paging. A quarter of the node's memory, and of the part's limit, must stay free.
 PostgreSQL's buffers are left out if only they do not fit. A parent is loaded before it forks its workers, so they share its pages as before.
 Such a part has no markers, and its working set learns nothing. `tidewell node --eager-restore` loads every part whole, for comparison.
