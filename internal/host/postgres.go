@@ -130,7 +130,7 @@ func (d *postgresPart) Restart(ctx context.Context, note string) error {
 	} else if err != nil {
 		return err
 	}
-	d.in.sleepMu.Lock() // stops must not overlap
+	d.in.lockAheadOfSurveys() // stops must not overlap
 	proc.stop(note)
 	d.in.sleepMu.Unlock()
 	if err := wait.On(ctx, proc.gone); err != nil {

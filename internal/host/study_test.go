@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,6 +94,21 @@ func TestAHealthCheckEndsASurvey(t *testing.T) {
 		defer s.sleepMu.Unlock()
 		return study.used.Load()
 	})
+}
+
+func TestAFreezeEndsASurvey(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("0")
+	survey, stop := context.WithCancel(s.context()) // it stands for one that would never end by itself
+	s.sleepMu.Lock()
+	context.AfterFunc(survey, s.sleepMu.Unlock)
+	s.mu.Lock()
+	s.traffic.stopSurvey = stop
+	s.mu.Unlock()
+	require.NoError(t, s.Freeze(s.context()))
+	s.Thaw()
+	require.ErrorIs(t, survey.Err(), context.Canceled)
 }
 
 // untilSurveyed repeats a request until a survey follows it, since one may time out on a busy machine.
