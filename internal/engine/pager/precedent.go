@@ -56,6 +56,7 @@ func appendLandmarks(marks []landmark, content []byte) []landmark {
 // Precedent stands for the working set of an earlier boot of the same program. It does not change once it is read.
 type Precedent struct {
 	processes int
+	wasWoken  bool // by a visitor
 	landmarks map[uint64]recollection
 }
 
@@ -79,7 +80,7 @@ func ReadPrecedent(ctx context.Context, dir string, ref image.Ref, opts image.Op
 	if err != nil {
 		return nil
 	}
-	pr := &Precedent{len(l.Spaces), map[uint64]recollection{}}
+	pr := &Precedent{len(l.Spaces), l.Wakes > 0, map[uint64]recollection{}}
 	if pr.read(ctx, img); len(pr.landmarks) == 0 {
 		return nil
 	}
@@ -184,15 +185,20 @@ func (s *search) sight(hash, page uint64) {
 }
 
 // recalled returns what the landmarks on each page say together. s may be nil.
-func (s *search) recalled() map[uint64]policy.Recollection {
+// That fades whenever requests have added pages, or the working set would grow with each boot.
+func (s *search) recalled(hadRequests bool) map[uint64]policy.Recollection {
 	if s == nil {
 		return nil
 	}
 	pages := map[uint64]policy.Recollection{}
 	for hash, seen := range s.seen {
 		if seen.count <= mostSightings {
+			says := s.landmarks[hash].Recollection
+			if hadRequests || s.wasWoken {
+				says = says.Faded()
+			}
 			for _, page := range seen.pages[:seen.count] {
-				pages[page] = pages[page].And(s.landmarks[hash].Recollection)
+				pages[page] = pages[page].And(says)
 			}
 		}
 	}

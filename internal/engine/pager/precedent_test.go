@@ -30,7 +30,7 @@ func precedentOf(heap []byte, processes int, pages ...uint64) *Precedent {
 	for _, page := range pages {
 		prior.Add(m, page, page+1, policy.Requested)
 	}
-	pr := &Precedent{processes, map[uint64]recollection{}}
+	pr := &Precedent{processes, false, map[uint64]recollection{}}
 	for _, h := range prior.WorkingSet(m, nil) {
 		pr.add(processes-1, h, heap[h.Page*pageSize:][:pageSize])
 	}
@@ -41,7 +41,7 @@ func recalledIn(s *search, heap []byte) []uint64 {
 	for page := range len(heap) / pageSize {
 		s.note(uint64(page), heap[page*pageSize:][:pageSize])
 	}
-	return slices.Sorted(maps.Keys(s.recalled()))
+	return slices.Sorted(maps.Keys(s.recalled(false)))
 }
 
 func TestAPrecedentFindsObjectsThatHaveMovedAndPointElsewhere(t *testing.T) {
@@ -63,6 +63,28 @@ func TestAWorkersLandmarksAreNotItsServersUnlessTheTreeHasChanged(t *testing.T) 
 	require.Empty(t, recalledIn(pr.searchIn(0, 2), heap))
 	require.Equal(t, []uint64{3}, recalledIn(pr.searchIn(1, 2), heap))
 	require.Equal(t, []uint64{3}, recalledIn(pr.searchIn(2, 3), heap))
+}
+
+func TestARecalledPageIsForgottenOnlyOverBootsThatHadRequests(t *testing.T) {
+	heap, m := heapOfObjects(1, 0x7f12_3456_7000), &image.Memory{}
+	m.Add(0, 1, 1)
+	for name, c := range map[string]struct{ wasWoken, hadRequests, stays bool }{
+		"no visitor": {stays: true}, "a wake": {wasWoken: true}, "requests before the sleep": {hadRequests: true},
+	} {
+		pr, hot := precedentOf(heap, 1, 0), []image.HotPage{}
+		for boot := range 6 {
+			pr.wasWoken = c.wasWoken
+			s := pr.searchIn(0, 1)
+			s.note(0, heap)
+			hot = policy.Prior{}.WorkingSet(m, s.recalled(c.hadRequests))
+			require.True(t, boot > 2 || len(hot) == 1, name)
+			pr = precedentOf(heap, 1)
+			for _, h := range hot {
+				pr.add(0, h, heap)
+			}
+		}
+		require.Equal(t, c.stays, len(hot) == 1, name)
+	}
 }
 
 func BenchmarkSearch(b *testing.B) {

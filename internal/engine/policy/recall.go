@@ -23,6 +23,9 @@ func (r Recollection) And(other Recollection) Recollection {
 	return Recollection{r.chance + other.chance, r.early || other.early}
 }
 
+// Faded returns what it says one boot later.
+func (r Recollection) Faded() Recollection { return Recollection{r.chance / 2, r.early} }
+
 // record is no surer of a page than a survey would be.
 func (r Recollection) record() record {
 	return record{chance: min(float64(r.chance), float64(Requested)), behind: !r.early, installed: true}
