@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	precedentPatience = time.Second
 	// precedentLife is how long one waits for a boot that may have gone to another node.
 	precedentLife = 15 * time.Minute
+	// A renewal boots its app at once, so only mostPrecedents wait. Stops before a reboot, which no boot follows, may be many.
+	mostPrecedents = 4
 )
 
 // precedent returns what the app's working set was before this instance, or nil. The caller holds sleepMu.
@@ -38,14 +41,15 @@ func (a *appPart) leavePrecedent(ctx context.Context) {
 	}
 }
 
-// precedents are those of the apps that were stopped to boot again. The zero value is ready.
+// precedents are those of the last apps that were stopped to boot again. The zero value is ready.
 type precedents struct {
 	mu   sync.Mutex
-	left map[app.ID]leftPrecedent
+	left []leftPrecedent // oldest first
 }
 
 type leftPrecedent struct {
 	*pager.Precedent
+	of     app.ID
 	expiry *time.Timer
 }
 
@@ -53,20 +57,26 @@ func (p *precedents) put(id app.ID, precedent *pager.Precedent) {
 	p.take(id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.left == nil {
-		p.left = map[app.ID]leftPrecedent{}
+	if len(p.left) == mostPrecedents {
+		p.remove(0)
 	}
-	p.left[id] = leftPrecedent{precedent, time.AfterFunc(precedentLife, func() { p.take(id) })}
+	p.left = append(p.left, leftPrecedent{precedent, id, time.AfterFunc(precedentLife, func() { p.take(id) })})
 }
 
 // take returns nil if there is none.
 func (p *precedents) take(id app.ID) *pager.Precedent {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	left, found := p.left[id]
-	if found {
-		left.expiry.Stop()
-		delete(p.left, id)
+	if i := slices.IndexFunc(p.left, func(left leftPrecedent) bool { return left.of == id }); i >= 0 {
+		return p.remove(i)
 	}
+	return nil
+}
+
+// remove needs mu.
+func (p *precedents) remove(i int) *pager.Precedent {
+	left := p.left[i]
+	left.expiry.Stop()
+	p.left = slices.Delete(p.left, i, i+1)
 	return left.Precedent
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -73,7 +74,7 @@ func TestAPrecedentIsItsOwnAppsAloneAndGoesWithIt(t *testing.T) {
 	t.Parallel()
 	s, _ := sleptAfterItsRoute(t)
 	s.stopToRenew()
-	require.Contains(t, s.host.precedents.left, s.spec.ID)
+	require.Len(t, s.host.precedents.left, 1)
 	require.Nil(t, s.host.precedents.take(s.spec.ID+"2"))
 	require.NoError(t, s.host.Remove(s.spec.ID))
 	require.Empty(t, s.host.precedents.left)
@@ -91,4 +92,16 @@ func TestADamagedImageGivesNoPrecedentAndHoldsUpNoSleep(t *testing.T) {
 	s.eval("kept.note = 1")
 	s.sleep()
 	require.Equal(t, "1", s.eval("kept.note"))
+}
+
+func TestANodeKeepsOnlyTheLatestPrecedents(t *testing.T) {
+	t.Parallel()
+	var kept precedents
+	id := func(i int) app.ID { return app.ID(fmt.Sprint("app", i)) }
+	for i := range 3 * mostPrecedents {
+		kept.put(id(i), &pager.Precedent{})
+	}
+	for i := range 3 * mostPrecedents {
+		require.Equal(t, i >= 2*mostPrecedents, kept.take(id(i)) != nil)
+	}
 }
