@@ -23,7 +23,10 @@ The first two together, in the first wake after a renewal with six requests. Med
 | The request is held | 76 → 55 | 31 → 25 | 18 → 17 | 25 → 24 | 36 → 41 |
 | The wait | 323 → 282 | 137 → 126 | 309 → 224 | 451 → 315 | 383 → 452 |
 
-The reference apps' waits are their own faults, and noise. Over all 25 pairs the wait was 0.86 (0.71 to 1.06), and worse in nine. In later wakes it was 1.04 (1.00 to 1.11), which the counts do not explain: they only lost reads.
+The reference apps' waits are their own faults, and noise. Over all 25 pairs the wait was 0.86 (0.71 to 1.06), and worse in nine.
+
+In later wakes, 25 pairs gave 1.04 (1.00 to 1.11), so 90 more ran at `e6958664`. PostgreSQL's tasks took 0.73 (0.63 to 0.92) of the time, and the wait 0.99 (0.90 to 1.05), worse in 43.
+By app that was 0.92 for Gitea, 0.85 for Miniflux, 0.97 for Go, 1.09 for Python and 1.11 for Node. **So the gain is the rebuild's, and only apps with many tables have one in their wait.**
 
 **Cost.** One more system call for each page of the trees that a mount loads. A large app's wake makes up to 384 lookups ahead, at about 45 µs each. A booted database's first working set has about 1 MB more.
 
