@@ -1,7 +1,5 @@
 package policy
 
-import "math"
-
 // A page of pointers or small objects is touched many times as often as one of opaque data, and it packs. So faults on
 // such pages, the skeleton, are counted apart, and buy only their like. See journal/design/skeleton.md.
 
@@ -60,25 +58,4 @@ func (f *Forecast) credit(position int, packed bool, sizes []int, cost float64) 
 		t.paid += cost
 		f.ranges[a] = t
 	}
-}
-
-// idleDiscount is how much less a processor's time is worth than a visitor's, when nothing else wants it.
-const idleDiscount = 16
-
-// wholeSkeleton decides when to load all of the skeleton at leisure, before a collection or a new route has to wait for it.
-type wholeSkeleton struct {
-	pages, faults int
-	advised       bool
-}
-
-// isDue notes a fault on the skeleton. Many wakes answer one visit, so it takes a request after the first burst.
-func (w *wholeSkeleton) isDue(layers Layers, bursts, lacking int, p Prices) bool {
-	if w.faults++; w.advised || w.faults < routineFaults || bursts < 2 || p.waiting == 0 || !p.roomForAll || p.capped {
-		return false
-	}
-	if w.pages == 0 {
-		w.pages, _ = layers.SkeletonIn(0, math.MaxInt32)
-	}
-	w.advised = float64(w.faults)*p.fault*idleDiscount >= float64(min(w.pages, lacking))*p.install
-	return w.advised
 }
