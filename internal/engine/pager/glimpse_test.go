@@ -1,13 +1,18 @@
 package pager_test
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/engine/capture"
+	"tidewell/internal/engine/image"
 )
 
 func TestAChainOfFaultsGoesOnBesideACopyThatHasStalled(t *testing.T) {
@@ -35,6 +40,49 @@ func TestAChainOfFaultsGoesOnBesideACopyThatHasStalled(t *testing.T) {
 	passed := false
 	for seed, deadline := 1, time.Now().Add(2*time.Minute); !passed && time.Now().Before(deadline); seed += 2 { // on a busy machine the log may be over
 		passed = passes(seed)
+	}
+	require.True(t, passed)
+}
+
+func TestAnUnreadFaultWhoseReadHangsLeavesAWorkerForOtherThreads(t *testing.T) {
+	t.Parallel()
+	s, standby := boot(t, compile(t, "chain"), "64"), t.TempDir()
+	s.Sleep()
+	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+	hangsUnread := func(seed int) bool {
+		require.NoError(t, os.RemoveAll(s.Dir))
+		require.NoError(t, os.CopyFS(s.Dir, os.DirFS(standby)))
+		var hangs atomic.Bool
+		hanging, endHang := context.WithCancel(t.Context())
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+			o.Image.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+				hangs.Store(true)
+				<-hanging.Done()
+				return image.ReadBlock(ctx, standby, ref, id)
+			}
+		}))
+		defer s.Kill()
+		defer endHang()
+		if !s.Pager.CanLog() {
+			t.Skip("this kernel cannot log a thread's faults")
+		}
+		s.Ask(fmt.Sprint(seed, " 100"))
+		defer s.Pager.StallCopy()()
+		layers, _ := filepath.Glob(filepath.Join(s.Dir, "*.layer"))
+		for _, layer := range layers {
+			require.NoError(t, os.Truncate(layer, 0))
+		}
+		s.Send(fmt.Sprint(seed+1, " 100"))
+		for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(time.Millisecond) {
+			if hangs.Load() && s.Pager.Serving() > 1 {
+				return true
+			}
+		}
+		return false
+	}
+	passed := false
+	for seed, deadline := 1, time.Now().Add(2*time.Minute); !passed && time.Now().Before(deadline); seed += 2 { // on a busy machine the log may be over
+		passed = hangsUnread(seed)
 	}
 	require.True(t, passed)
 }

@@ -78,3 +78,6 @@ func (p *Pager) CanLog() bool {
 
 // Logs counts the threads that have a log, or are about to.
 func (p *Pager) Logs() int { return int(p.logs.Load()) }
+
+// Serving counts the workers that are at one of the tree's messages.
+func (p *Pager) Serving() int { return int(p.serving.Load()) }
