@@ -61,19 +61,25 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [broad-working-sets](design/broad-working-sets.md) | Guess whole processes for apps like Redmine, and load one worker first. Stands: only those two rules. |
 | Memory | [choosing-whole-loads](design/choosing-whole-loads.md) | A part is loaded whole only where that costs less than the faults that its earlier wakes had. Stands: yes. |
 | Memory | [fault-priority](design/fault-priority.md) | One pool of real-time threads serves faults, within a budget. Stands: yes. |
+| Memory | [faults-beside-copies](design/faults-beside-copies.md) | The kernel logs a thread's faults through a perf event, so a worker can serve one without reading a message. Under steal that halves the wait behind copies, or better. Stands: yes. |
 | Memory | [faults-without-convoys](design/faults-without-convoys.md) | A fault brings its window on its own thread, lends its priority to copies, and passes the disk's lock. Stands: yes. |
 | Memory | [first-wake](design/first-wake.md) | Surveys learn a working set before the first sleep. Stands: yes; paging-policy weighs them. |
 | Memory | [following-memory](design/following-memory.md) | Markers in the page tables follow forks and moves. Stands: yes. |
 | Memory | [image-format](design/image-format.md) | Raw, checksummed layers; content apart from placement. Stands: yes, but for S2, the rewritten hot file and raw layers, which are packed now. |
+| Memory | [large-whole-loads](design/large-whole-loads.md) | A whole load reads the hot files ahead, counts all workers' working sets, and a broad guess leaves text out. Redmine's load is still twice its floor, and the other ways tried did not pay. Stands: yes. |
 | Memory | [memory-for-wakes](design/memory-for-wakes.md) | A wake is admitted by what it is expected to take, and faults wait where the guess was wrong. |
+| Memory | [one-feed](design/one-feed.md) | Ranges and streams overlapped, and read a heap up to three times; one app's ranges starved another's stream. They now share a feed and a class. Stands: yes. |
 | Memory | [page-codec](design/page-codec.md) | Working sets are packed word by word. Stands: yes. |
 | Memory | [paging-policy](design/paging-policy.md) | One rule for what a fault reads, one chance for each page, tried on traces. Stands: the working set does; windows have replaced the shelf. |
 | Memory | [paging](design/paging.md) | Images are paged in through userfaultfd, not mapped. Stands: yes; following-memory replaced most held calls. |
 | Memory | [platforms](design/platforms.md) | A platform is the kernel's series, the XSAVE layout and the features; another vDSO is bridged, and a reboot keeps both images and keys. Stands: yes. |
 | Memory | [pricing-streams](design/pricing-streams.md) | Why a large heap can fault for three seconds without being streamed, and what whole loads cost on a capped disk; two of the changes tried are in. Stands: yes. |
+| Memory | [second-half](design/second-half.md) | A page load has the hot file's second half read at once, and no longer behind other wakes' loads. Stands: yes. |
 | Memory | [skeleton](design/skeleton.md) | What the chains in heaps of 512 MB to 2 GB are made of; pages that pack are bought by ranges, and an allocator's chunks whole. Stands: yes. |
 | Memory | [sleep](design/sleep.md) | The working set is a base and a delta; unchanged pages are not stored again. Stands: yes. |
+| Memory | [thick-records](design/thick-records.md) | A part of a large heap in which records lie thick is bought like its skeleton, and forked workers share a page load. Buying sooner, and loading at leisure, did not pay. Stands: yes. |
 | Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
+| Memory | [wide-surveys](design/wide-surveys.md) | A survey in a lull lists up to 192 MB for the working set's second half, where it listed nothing beyond 32 MB. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
 | Saving and waking processes | [background-work](design/background-work.md) | Workers run in the app's part; the node reads their queues before a sleep. Stands: yes. |
 | Saving and waking processes | [before-the-app-runs](design/before-the-app-runs.md) | The path from a full-size wake's arrival to its request, with each step's floor, and what was cut. Stands: yes. |
@@ -94,6 +100,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Saving and waking processes | [sandbox](design/sandbox.md) | Sandboxes are made ahead of time. Stands: yes. |
 | Saving and waking processes | [services](design/services.md) | PostgreSQL keeps its defaults, new databases are copies, and work is watched from outside. Stands: yes. |
 | Saving and waking processes | [stopping-outside-transfers](design/stopping-outside-transfers.md) | A freeze looks at each thread while it cannot run, and waits if a stop would cut its call short. |
+| Saving and waking processes | [tables-read-ahead](design/tables-read-ahead.md) | Hints read tables that PostgreSQL had in memory, in turns under one lock. Now only a first wake reads them, after the rebuild and side by side. Stands: yes. |
 | Saving and waking processes | [time-asleep](design/time-asleep.md) | The monotonic clock counts a sleep; children resume first, and the first request waits for the timers that fell due. Stands: yes. |
 | Saving and waking processes | [timed-work](design/timed-work.md) | An app with a scheduler library, or a worker of an unknown queue, does not sleep until its owner says that it may. |
 | Saving and waking processes | [updates](design/updates.md) | Nodes keep the libraries that images map, and renew stacks in the background. Stands: yes. |
@@ -103,12 +110,15 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [booting-ahead](design/booting-ahead.md) | Which stacks a node boots by itself, how it tells them from the ledger, and why it waits first. |
 | Speed under load | [bulk-beside-wakes](design/bulk-beside-wakes.md) | Write-backs, flushes and deletions take turns as saves do, and an awake stack's stream pauses for a wake's faults. Repair and streams were what hurt; saves on a good disk were not. |
 | Speed under load | [bursts-at-the-door](design/bursts-at-the-door.md) | On a slow, full disk, a longer hold spares most refusals in a model, but real runs showed no gain. Stands: no. |
+| Speed under load | [bytes-before-the-interrupt](design/bytes-before-the-interrupt.md) | A spinning worker watches the memory that its read lands in, and takes the page once it passes its checksum. That spares the disk's interrupt, a third of the read. Stands: yes. |
 | Speed under load | [capped-disks](design/capped-disks.md) | On a disk under 500 MB/s a wake loads only parts of up to 5 MB whole, makes no early stream, and reads a small skeleton by whole windows. In a short form `slow-disk`'s median is 0.23 to 0.45 of the release's. |
-| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages. |
+| Speed under load | [chains-without-sleeping](design/chains-without-sleeping.md) | Most of a fault's time went into waking idle virtual processors. A worker now stays awake through a chain, on the core that takes the disk's interrupts. Stands: the spinning for reads; escorts have replaced that for messages, and early reads the move to that core. |
 | Speed under load | [choosing-a-node](design/choosing-a-node.md) | A wake goes to a holder with a quarter less steal, a takeover boots on the calmer survivor, and steal is not blamed on the disk. In a model that cuts late wakes by a fifth; no choice between two holders reaches the target. Stands: yes. |
 | Speed under load | [chores-at-a-wake](design/chores-at-a-wake.md) | A wake leaves Go a minute until its timed collection, and any app may end a chore before it is frozen. |
 | Speed under load | [cycle-overhead](design/cycle-overhead.md) | Cuts in what a wake and a sleep cost beside their pages. Stands: yes. |
+| Speed under load | [door-beside-loads](design/door-beside-loads.md) | An app whose memory a quick disk is loading has no backlog, so its requests are neither held nor refused. Stands: yes. |
 | Speed under load | [hello](design/hello.md) | A stack's processes are rebuilt from the TLS hello on, and only the claim waits for the request. Stands: yes. |
+| Speed under load | [loads-in-the-lane](design/loads-in-the-lane.md) | Beside other stacks' faults a wake's load keeps four reads at the disk, where it had one. Loads stay in the order of their arrival. Stands: yes. |
 | Speed under load | [node-and-tenants](design/node-and-tenants.md) | Where a small storm's processor time goes. Neither a heavier node nor later saves showed a gain, and both were left out. Stands: yes. |
 | Speed under load | [one-core-for-a-chain](design/one-core-for-a-chain.md) | A thread that is woken on a halted virtual processor waits for the host at every fault. It is now woken where its page was copied, which takes a third off a page load on a busy host, and little on a calm one. |
 | Speed under load | [overload](design/overload.md) | One app's excess is refused at its home, and costs its neighbours no ports, descriptors or streams. |
@@ -117,6 +127,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [repair-turns](design/repair-turns.md) | While wakes keep coming, a new replica waits for a turn on the machine that sends it and on the one that takes it. |
 | Speed under load | [resting](design/resting.md) | A node's chores for idle stacks wake it together, and those with nothing to watch do not run. |
 | Speed under load | [scheduling](design/scheduling.md) | One estimate for each resource, and one rule for moving a stack. Stands: yes. |
+| Speed under load | [servers-on-the-path](design/servers-on-the-path.md) | Beside the app's own pages, no step on a wake's critical path is over a tenth of it, but for the rebuild. Five ways to shorten the rest were timed, and none paid. Stands: yes. |
 | Speed under load | [skeleton-side-by-side](design/skeleton-side-by-side.md) | A save gathers the pages that pack, and a page load buys them after some dozen faults. That takes a quarter of the faults off the longest chains. |
 | Speed under load | [sleeping-through-noise](design/sleeping-through-noise.md) | A wake that served only probes, crawlers or monitors ends after a hundredth of the idle time, and teaches nothing about the next visitor. Stands: yes. |
 | Speed under load | [slow-home](design/slow-home.md) | A claim that times out is withdrawn; a slow disk gives its stacks up. Stands: withdrawals; scheduling replaced the detectors. |
@@ -125,6 +136,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
 | Speed under load | [storm-roofline](design/storm-roofline.md) | The slowest wakes wait for a busy host, or for a chain of 1,100 to 2,000 reads that nothing predicts. Such a chain takes about twice its floor. Stands: yes. |
 | Speed under load | [storm](design/storm.md) | A shelf for reads on a guess; wakes are offered to standbys. Stands: the ideas; paging-policy and scheduling replaced the rules. |
+| Speed under load | [third-copy](design/third-copy.md) | A whole third copy from a boot until the next seal gives a first wake one more host to choose from. It was built, gained nothing on 18 machines, and does not fit their disks. Stands: it is not in the product. |
 | Speed under load | [threads-abreast](design/threads-abreast.md) | Threads that fault on one page share its read, and a page load may end before its records buy a stream. Go's page loads read about half as much. Stands: yes. |
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
@@ -233,6 +245,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [promises-at-fc8ec4ca](runs/promises-at-fc8ec4ca.md) | None of 213,341 acknowledged writes was lost or doubled, and no answer was stale. Of 44 promises only `wake-time` was broken. The mixed faults ended themselves after 19 of their 30 minutes. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
+| Tests and measurements | [rush-on-machines](runs/rush-on-machines.md) | Sleepers of the true size are woken at several times the fleet's rate, beside a renewal and a silent node. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes. |
 | Tests and measurements | [second-reading-since-3674944e](runs/second-reading-since-3674944e.md) | A model that wrote none of the changes found four that were less strict. All four are undone. |
 | Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
@@ -252,6 +265,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [testers-of-the-fixes](runs/testers-of-the-fixes.md) | Models that wrote none of the code read the fixes and tried them on real nodes for half an hour each. Most of what they found was new, and one find lost data. |
 | Tests and measurements | [three-unseen-apps](runs/three-unseen-apps.md) | Parse Server, MediaWiki and Tryton wake on new routes with no fault on the disk. They are held for about 100 ms, and the rest is mostly their own work. Stands: yes. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
+| Tests and measurements | [variety-before-the-speed-work](runs/variety-before-the-speed-work.md) | With full-size heaps the slowest tenth takes 389 ms, about twice its limit, and 987 when each core is taken a quarter of the time. Redmine's whole load and the faults of a forked Ruby make most of it. The fixes since `3674944e` cost no time that shows on a calm host. Stands: yes. |
 | Tests and measurements | [variety-of-d6f80b0b](runs/variety-of-d6f80b0b.md) | Over 13 kinds of app the median wake is 0.85 to 0.91 of the release's, and 4 of 117 wakes took over 500 ms, against 7. The target of the time awake plus 300 ms is missed in two runs of three. Stands: yes. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
 | Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
@@ -329,7 +343,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | C | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
-| [tracking-client-slows-wake](bugs/open/tracking-client-slows-wake.md) | C | An app whose Redis client caches keys can take over 500 ms to wake, if Redis has some 500,000 keys and one of them has an expiry. | open |
+| [tracking-client-slows-wake](bugs/open/tracking-client-slows-wake.md) | C | An app whose Redis client caches over 2,000 keys, or uses broadcast mode, can take over 500 ms to wake, if Redis has some 500,000 keys and one of them has an expiry. | open |
 | [tunnel-speaks-no-tls](bugs/open/tunnel-speaks-no-tls.md) | C | A tunnel's local port refuses a client with `sslmode=require`. | open |
 | [upload-pins-hung-home](bugs/open/upload-pins-hung-home.md) | C | If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 15 s or more. | partly fixed |
 | [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
@@ -628,6 +642,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [fast-clock-repeats-schedule](bugs/fixed/fast-clock-repeats-schedule.md) | B | One fast clock had schedules called twice. | fixed |
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
+| [flood-of-notices-serves-expired](bugs/fixed/flood-of-notices-serves-expired.md) | B | After a wake, a Redis client that had cached 30,000 keys or more served expired ones. | fixed |
 | [fork-of-suspended-app](bugs/fixed/fork-of-suspended-app.md) | B | The operator's fork of a suspended app gave the customer a running copy, or was refused. | fixed |
 | [fork-repeats-boss-jobs](bugs/fixed/fork-repeats-boss-jobs.md) | B | A fork ran its parent's pg-boss jobs again, if the server took them itself. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
@@ -927,6 +942,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
 | [far-release-times-wrap](bugs/fixed/far-release-times-wrap.md) | C | A release's file that was dated after 2262 got a time in the past. | fixed |
+| [few-cached-keys-slow-wake](bugs/fixed/few-cached-keys-slow-wake.md) | C | An app whose Redis client cached even a few keys took over 500 ms to wake, if Redis had 600,000 and one of them had an expiry. | fixed |
 | [files-passed-over-in-silence](bugs/fixed/files-passed-over-in-silence.md) | C | `deploy` passed over `.env.local` and `Procfile.txt` without naming them. | fixed |
 | [filled-volume-in-used-data](bugs/fixed/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
@@ -936,6 +952,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [fork-forgets-demoted-voter](bugs/fixed/fork-forgets-demoted-voter.md) | C | A fork that was made beside a demoted node had no place for it, and so stayed down after `remove` of a second node. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [former-home-keeps-drafts](bugs/fixed/former-home-keeps-drafts.md) | C | A node that a busy stack had left kept up to four times its image on disk. | fixed |
+| [former-standby-keeps-images](bugs/fixed/former-standby-keeps-images.md) | C | A replica that had once been a stack's standby kept its spent images for good. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
 | [full-branch-name](bugs/fixed/full-branch-name.md) | C | `--ref refs/heads/BRANCH` found only a URL's default branch. | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
@@ -1022,6 +1039,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-picks-full-partner](bugs/fixed/recover-picks-full-partner.md) | C | `recover` paired a survivor with a full node although another had room. | fixed |
 | [redis-timeout-counts-sleep](bugs/fixed/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | fixed |
 | [ref-breaks-relative-submodule](bugs/fixed/ref-breaks-relative-submodule.md) | C | `deploy FOLDER --ref` failed on a submodule with a relative URL. | fixed |
+| [refused-beside-own-loads](bugs/fixed/refused-beside-own-loads.md) | C | Requests were refused while the node loaded their app's heap from a good disk. | fixed |
 | [refused-datagram-spoils-image](bugs/fixed/refused-datagram-spoils-image.md) | C | An IPv6 UDP socket with a pending refusal from an IPv4 address made every wake a boot. | fixed |
 | [regain-test-guesses](bugs/fixed/regain-test-guesses.md) | C | The test of regained device numbers failed beside thousands of other mounts. | fixed |
 | [release-of-404s-goes-live](bugs/fixed/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | fixed |
@@ -1083,6 +1101,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stopping-node-blames-directory](bugs/fixed/stopping-node-blames-directory.md) | C | Verbs that were sent to a stopping node said that the directory had no quorum | fixed |
 | [stopping-node-says-canceled](bugs/fixed/stopping-node-says-canceled.md) | C | A deploy through a node that is exiting fails with only "context canceled" | fixed |
 | [supervisor-uses-apps-variables](bugs/fixed/supervisor-uses-apps-variables.md) | C | The workers' supervisor depended on the app's `PATH`, and overwrote some of its variables | fixed |
+| [survey-loses-pieces](bugs/fixed/survey-loses-pieces.md) | C | A survey lost the touched pages that one of its rounds had no room to narrow down. | fixed |
 | [surviving-token-loses-restored-app](bugs/fixed/surviving-token-loses-restored-app.md) | C | A token that outlasted its app's loss did not cover the restored app. | fixed |
 | [takeover-loses-device](bugs/fixed/takeover-loses-device.md) | C | Where nodes share a machine, an app that was taken over booted after its next sleep if it had a file open in `/data`. | fixed |
 | [throttled-crowd-cannot-sleep](bugs/fixed/throttled-crowd-cannot-sleep.md) | C | An app with dozens of busy processes and a small CPU limit could not be put to sleep. | fixed |
@@ -1095,6 +1114,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [tunnel-url-scheme](bugs/fixed/tunnel-url-scheme.md) | C | SQLAlchemy refused the URL that `tunnel` prints. | fixed |
 | [unaware-home-strands-workers](bugs/fixed/unaware-home-strands-workers.md) | C | A home that came back at once with a damaged log left the app's workers down until a visitor came. | fixed |
 | [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
+| [unread-fault-holds-others](bugs/fixed/unread-fault-holds-others.md) | C | One slow read stopped every other thread of a process at its next fault, discard or fork. | fixed |
 | [unread-upload-hangs-answer](bugs/fixed/unread-upload-hangs-answer.md) | C | A chunked answer never ended if the app had stopped reading the upload | fixed |
 | [unsavable-blocks-relief](bugs/fixed/unsavable-blocks-relief.md) | C | A node that is short of memory puts nothing to sleep if its idlest stack cannot be saved. | fixed |
 | [unused-extension-bars-import](bugs/fixed/unused-extension-bars-import.md) | C | The empty table of a skipped extension failed an import. | fixed |
