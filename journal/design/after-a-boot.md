@@ -22,7 +22,7 @@ An app that crashes during its rest would have been booted ahead every two minut
 
 ## The working set
 
-The platform may not invent a request. Even `OPTIONS *` reaches the handler of a Node app. The last image's working set is of no use either, since each boot draws new addresses.
+The platform may not invent a request. Even `OPTIONS *` reaches the handler of a Node app. The last image's working set is of no use by its addresses, which each boot draws anew, though it is [by its content](working-set-by-content.md).
 
 1. **Idle work.** The marks of use are cleared a second after the boot, and the first save surveys them. That finds what the timers touch, which a wake runs before the request.
 2. **A guess** at the runtime's own memory, 32 MB for the app and 4 MB for a server. A part of at most twice that has none: it is loaded whole, and its image would only grow.

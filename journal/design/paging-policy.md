@@ -241,11 +241,11 @@ Other pages are read when they are touched. Either way, the pages of programs an
 | What does a fault read? | Its page, and more pages when the faults still expected among them [would cost more than they do](../design/paging-policy.md#what-a-fault-reads). In a heap that lacks over 256 MB, scattered faults on opaque data are [taken for the requests' own records](../design/records-and-streams.md), and a page load's bring nothing else. |
 | And pointers and small objects? | They are the pages that pack, a heap's **skeleton**. A save stores that of a large heap [side by side](../design/skeleton-side-by-side.md). Faults on it load it by ranges while the process goes on, and sooner when several requests wait and processors are free. |
 | What is in the working set? | The pages that earlier wakes make [likely](../design/paging-policy.md#the-working-set). Now and then one is held back, to see whether it is still needed. |
-| And before the first wake? | What [surveys](../../docs/capture.md#surveys) saw the booted part's requests touch. If it had none, what its timers touched, and [a guess](../design/after-a-boot.md) of up to 32 MB. |
+| And before the first wake? | What [surveys](../../docs/capture.md#surveys) saw the booted part's requests touch. If it had none, what its timers touched, and [a guess](../design/after-a-boot.md) of up to 32 MB. An app also finds [its last working set](working-set-by-content.md) by content. |
 | Who serves faults? | One pool of [real-time threads](../design/fault-priority.md#the-pool-as-built), with a budget for each part and at most half of each core in all. The faulting thread [goes on on their core](../design/one-core-for-a-chain.md), from Linux 6.11. While processors are free, a few wait for the disk without sleeping, and one chain runs on the core that takes the disk's interrupts. |
 | What if the program forks, or moves memory that has not come in? | Each such page has a [marker](../design/paging.md#markers-and-forks-as-built) in the page tables, which the kernel copies, moves and drops as it would the page. |
 
 The rules are in `internal/engine/policy`, which does no I/O, so a change can be [tried on recorded wakes](../design/paging-policy.md#trying-a-policy).
 
 - A first wake faults through what no survey saw: a route or a separately started worker that had no request, memory in transparent huge pages,
-  or most of a heap if the last seconds of requests touched over 32 MB of it.
+  or most of a heap if the last seconds of requests touched [over 192 MB or a third](wide-surveys.md) of it.
