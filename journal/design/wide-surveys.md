@@ -36,6 +36,9 @@ The storms had the second half's new rule on the same side. They saturated the s
 **Only in a lull.** Such a survey took 0.3 to 0.7 s, and 1.2 to 1.6 with three forked workers. A request ends it as before. One for a save or a draft keeps the old limit, since visitors may be waiting. After its fourth round it ends early rather than meet its 3 s, which would lose all.
 Only the latest counts, and workers do not borrow each other's, or the lists of a busy app would add up to all of it.
 
+**It costs disk,** which we missed and a tester, a model, measured. Listed pages lie both in a layer and in the hot file, so each copy of the first images grows by up to 192 MB: 743 MB for 604, with a heap of 600 of which 150 were touched.
+With 680 MB free that sleep now fails for lack of room, and the app stays awake, where it used to succeed. A save should leave the second half out when room is short. That is not built. Recalled pages cost disk in the same way.
+
 **A wrong guess:** that more rounds would be enough. The first test listed 5,700 of 12,000 pages: [pieces that a round had no room for were lost](../bugs/fixed/survey-loses-pieces.md).
 
 ## Not kept
