@@ -37,7 +37,7 @@ The storms had the second half's new rule on the same side. They saturated the s
 Only the latest counts, and workers do not borrow each other's, or the lists of a busy app would add up to all of it.
 
 **It costs disk,** which we missed and a tester, a model, measured. Listed pages lie both in a layer and in the hot file, so each copy of the first images grows by up to 192 MB: 743 MB for 604, with a heap of 600 of which 150 were touched.
-With 680 MB free that sleep now fails for lack of room, and the app stays awake, where it used to succeed. A save should leave the second half out when room is short. That is not built. Recalled pages cost disk in the same way.
+Recalled pages cost disk in the same way. Where it does not fit, [the second half is left out](../bugs/fixed/working-set-fills-short-disk.md).
 
 **A wrong guess:** that more rounds would be enough. The first test listed 5,700 of 12,000 pages: [pieces that a round had no room for were lost](../bugs/fixed/survey-loses-pieces.md).
 

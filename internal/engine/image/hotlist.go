@@ -19,6 +19,23 @@ func (c *Content) HotPages(later bool) iter.Seq2[int, HotPage] {
 	}
 }
 
+// hotBytes is the most that the working set can take on the disk.
+func (c *Content) hotBytes() (bytes int64) {
+	for _, m := range c.Memories {
+		bytes += int64(len(m.Hot)) * PageSize
+	}
+	return bytes
+}
+
+// withoutSecondHalf leaves out of the working set what only later requests have used.
+func (c Content) withoutSecondHalf() Content {
+	c.Memories = slices.Clone(c.Memories)
+	for i, m := range c.Memories {
+		c.Memories[i].Hot = slices.DeleteFunc(slices.Clone(m.Hot), func(h HotPage) bool { return h.Later })
+	}
+	return c
+}
+
 // listHotPieces lists the blocks of each piece of the working set.
 func (c *Content) listHotPieces() [][]BlockID {
 	listed := 0

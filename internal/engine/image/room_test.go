@@ -1,6 +1,7 @@
 package image
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -28,5 +29,23 @@ func TestAnImageThatDoesNotFitLeavesRoomForTheLogs(t *testing.T) {
 		require.NoError(t, err)
 		require.InDelta(t, leftBytes+4<<20, free, 4<<20)
 		w.Close()
+	}
+}
+
+func TestAFirstImageGivesUpItsSecondHalfToFit(t *testing.T) {
+	const pages = 20_000 // which take 46 MiB
+	for diskBytes, keeps := range map[int]bool{statefile.LeastLeftBytes + 64<<20: false, statefile.LeastLeftBytes + 256<<20: true} {
+		h := &heap{t: t, dir: t.TempDir(), seeds: map[uint64]uint64{}, isHot: func(page uint64) (hot, later bool) { return true, page%100 > 0 }}
+		require.NoError(t, unix.Mount("tmpfs", h.dir, "tmpfs", 0, fmt.Sprint("size=", diskBytes)))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(h.dir, unix.MNT_DETACH)) })
+		all := make([]uint64, pages)
+		for i := range all {
+			all[i] = uint64(i)
+		}
+		h.save(all)
+		require.NoError(t, h.read(h.dir, Options{}))
+		img := h.open(Options{})
+		require.Len(t, img.Memories[0].Hot, map[bool]int{false: pages / 100, true: pages}[keeps])
+		img.Close()
 	}
 }

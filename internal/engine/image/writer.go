@@ -122,6 +122,9 @@ func (w *Writer) TakeFrom(source Source) { w.source = source }
 
 // Commit makes the image durable.
 func (w *Writer) Commit(c Content) (Ref, error) {
+	if w.base == nil && w.out.lacksRoomFor(c.hotBytes()) { // a first image has its working set twice
+		c = c.withoutSecondHalf()
+	}
 	encoded := c.encode()
 	ref := Ref{Name: newName(), Digest: digest(encoded)}
 	if _, err := decodeContent(encoded, ref); err != nil {
