@@ -80,6 +80,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [thick-records](design/thick-records.md) | A part of a large heap in which records lie thick is bought like its skeleton, and forked workers share a page load. Buying sooner, and loading at leisure, did not pay. Stands: yes. |
 | Memory | [whole-restores](design/whole-restores.md) | Layers are packed, and a part that the node can soon finish is loaded before it runs. Stands: yes. |
 | Memory | [wide-surveys](design/wide-surveys.md) | A survey in a lull lists up to 192 MB for the working set's second half, where it listed nothing beyond 32 MB. Stands: yes. |
+| Memory | [working-set-by-content](design/working-set-by-content.md) | The first save after a renewal, deploy or crash finds the last working set again by hashes of its content. Stands: yes. |
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
 | Saving and waking processes | [background-work](design/background-work.md) | Workers run in the app's part; the node reads their queues before a sleep. Stands: yes. |
 | Saving and waking processes | [before-the-app-runs](design/before-the-app-runs.md) | The path from a full-size wake's arrival to its request, with each step's floor, and what was cut. Stands: yes. |
@@ -245,7 +246,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [promises-at-fc8ec4ca](runs/promises-at-fc8ec4ca.md) | None of 213,341 acknowledged writes was lost or doubled, and no answer was stale. Of 44 promises only `wake-time` was broken. The mixed faults ended themselves after 19 of their 30 minutes. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
-| Tests and measurements | [rush-on-machines](runs/rush-on-machines.md) | Sleepers of the true size are woken at several times the fleet's rate, beside a renewal and a silent node. |
+| Tests and measurements | [rush-on-machines](runs/rush-on-machines.md) | On local disks a node keeps every promise at ten times the fleet's rate of wakes, and first misses the 500 ms at about thirty times. On a disk of 3,000 requests a second it misses them at the fleet's own rate, and refuses beside a renewal. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes. |
 | Tests and measurements | [second-reading-since-3674944e](runs/second-reading-since-3674944e.md) | A model that wrote none of the changes found four that were less strict. All four are undone. |
 | Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
@@ -1028,6 +1029,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [pointless-app-shows-no-lag](bugs/fixed/pointless-app-shows-no-lag.md) | C | On a full disk `status` showed no lag for an app whose writes the archive lacked. | fixed |
 | [pooled-damage-waits-for-sweep](bugs/fixed/pooled-damage-waits-for-sweep.md) | C | Other apps read a damaged package file for up to ten minutes after one app's copy has been mended. | fixed |
 | [postgres-timeout-counts-sleep](bugs/fixed/postgres-timeout-counts-sleep.md) | C | PostgreSQL's `idle_session_timeout` counted a sleep, once another of the session's timers rang. | fixed |
+| [precedents-pile-up](bugs/fixed/precedents-pile-up.md) | C | A node kept a precedent for each app that it had stopped and did not boot again. | fixed |
 | [prisma-8-has-no-migrate-deploy](bugs/fixed/prisma-8-has-no-migrate-deploy.md) | C | With Prisma 8 a new app got no migration and no notice, or failed at each deploy. | fixed |
 | [read-only-data-refuses-restore](bugs/fixed/read-only-data-refuses-restore.md) | C | A restore failed if `/data` had the mode 555. | fixed |
 | [rebalance-ends-commands](bugs/fixed/rebalance-ends-commands.md) | C | A move that only evened out load ended a command, a migration, a backup or a restore after 30 s | fixed |
@@ -1081,6 +1083,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [silent-stacks-in-fleet-run](bugs/fixed/silent-stacks-in-fleet-run.md) | C | In the run on 171 machines three stacks never answered after nine machines were destroyed. | closed |
 | [site-lacks-older-names](bugs/fixed/site-lacks-older-names.md) | C | A site gave 404 for a folder with an `index.htm`, and sent `.svgz` as an archive. | fixed |
 | [skipped-calls-made-up](bugs/fixed/skipped-calls-made-up.md) | C | Scheduled calls that a suspension had skipped were made at a node's next start. | fixed |
+| [sleep-waits-for-survey](bugs/fixed/sleep-waits-for-survey.md) | C | A request that called a sleep off waited for the survey that the sleep was waiting for. | fixed |
 | [slow-hand-over](bugs/fixed/slow-hand-over.md) | C | A hand-over that takes over two minutes succeeds with the stack awake, and the drain then loses its cache. | fixed |
 | [slow-issuer-never-issues](bugs/fixed/slow-issuer-never-issues.md) | C | A name never got its certificate if the issuer took over 30 s | fixed |
 | [slow-poller-job-left](bugs/fixed/slow-poller-job-left.md) | C | An app fell asleep over a due job if its Sidekiq polled less than once a minute. | fixed |
@@ -1131,4 +1134,5 @@ A closed one needed no fix, or has none and is a stated limit.
 | [worker-lacks-its-packages](bugs/fixed/worker-lacks-its-packages.md) | C | A worker in another language than its server got no packages. | fixed |
 | [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |
 | [workers-stranded](bugs/fixed/workers-stranded.md) | C | After a crash, workers stayed down if a tunnel came first, or the crash ended a rewind. | fixed |
+| [working-set-fills-short-disk](bugs/fixed/working-set-fills-short-disk.md) | C | An app could not fall asleep on a disk that had room for its memory, but not for its working set as well. | fixed |
 | [zone-stop-meets-move](bugs/fixed/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | fixed |
