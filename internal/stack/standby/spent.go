@@ -87,6 +87,9 @@ func (k *Keeper) dropSpent(ctx context.Context, id app.ID, sealed host.Sealed, n
 	if err != nil || len(held.without(sealed).Names) == 0 {
 		return
 	}
+	if hint, err := k.Peek(id); err != nil || hint.Open || hint.Owner != k.self {
+		return // to confirm might take the log's lead from a node that runs the stack
+	}
 	if state, err := k.Confirmed(ctx, id); err == nil && !state.Open {
 		_ = k.Copies.DropOn(ctx, held.without(state.Sealed), node)
 	}

@@ -23,12 +23,14 @@ func TestAFormerHolderDropsOnlyImagesThatCanNeverRun(t *testing.T) {
 	for name, c := range map[string]struct {
 		standby         peer.ID
 		isOpen, isLater bool
+		newHome         peer.ID
 		failure         error
 		drops           bool
 	}{
 		"the stack sleeps on":          {standby: 2, drops: true},
 		"it has slept again since":     {standby: 2, isLater: true, drops: true},
 		"it runs, and may send drafts": {standby: 2, isOpen: true},
+		"it has another home":          {standby: 2, newHome: 2},
 		"no quorum answers":            {standby: 2, failure: errors.New("no quorum")},
 		"it is the standby":            {standby: 3},
 		"there is no standby":          {},
@@ -49,6 +51,7 @@ func TestAFormerHolderDropsOnlyImagesThatCanNeverRun(t *testing.T) {
 			k := Keeper{notes: map[app.ID]notes{"shop": {standby: standbyCopy{node: c.standby, epoch: 7}}}, KeeperOptions: KeeperOptions{
 				Copies:        copiers[0],
 				OtherReplicas: func(app.ID) []peer.ID { return []peer.ID{2, 3} },
+				Peek:          func(app.ID) (ledger.Hint, error) { return ledger.Hint{State: ledger.State{Owner: c.newHome}}, nil },
 				Confirmed: func(context.Context, app.ID) (ledger.State, error) {
 					kept = append(kept, write()) // of an epoch that begins just after the answer
 					state := sealOf(named)

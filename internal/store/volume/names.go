@@ -103,7 +103,7 @@ func (f *fileSystem) create(parent uint64, name string, mode uint32, content str
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if in.NodeId < firstDetourInode {
+	if in.NodeId < firstDetourInode && f.failure() == nil { // or the next home may have reused the number
 		f.store.prepareLookup(in.NodeId, name)
 	}
 	return f.view(in.NodeId, func(dir *node) error {
