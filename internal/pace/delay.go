@@ -54,11 +54,9 @@ func (s *Scheduler) WakeDelays() (delay, stolen time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	backlog, work := 0.0, usualWakeCPU
+	backlog, _ := d.backlog(now)
+	work := usualWakeCPU
 	for _, m := range d.demands {
-		if left := m.backlog(now); left >= requestOverheadBytes { // also beside a load, which the door excuses
-			backlog += left
-		}
 		if m.isWaking(now) && !m.settle(now) {
 			work += usualWakeCPU
 		}

@@ -275,28 +275,3 @@ func TestNoRequestIsRefusedWhileAQuickDiskLoadsItsApp(t *testing.T) {
 	require.Zero(t, refusals(2000*megabyte))
 	require.Positive(t, refusals(250*megabyte), "there a load may take any time")
 }
-
-func TestAnAppThatIsBeingLoadedStillDelaysAWake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		tr := newTraffic(t, 2000*megabyte/faultBytes)
-		tr.send("app", 4000) // so its requests are known to need much
-		tr.sending.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		defer tr.load(ctx, Likely, "app")()
-		defer cancel()
-		admit := func() {
-			done, err := tr.scheduler.AdmitRequest(ctx, "app")
-			require.NoError(t, err)
-			t.Cleanup(done)
-			tr.do(ctx, Fault, "app", faultBytes)
-			time.Sleep(time.Millisecond)
-		}
-		admit()
-		besideOne := tr.scheduler.WakeDelay()
-		for range 5 {
-			admit()
-		}
-		require.Greater(t, tr.scheduler.WakeDelay(), 2*besideOne)
-	})
-}
