@@ -137,7 +137,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [stolen-processors](design/stolen-processors.md) | Steal in the last seconds foretells a slow wake, and the standby has another host. On machines with much of it, that halved the median and cut late wakes from 8 of 29 to 1 of 22. |
 | Speed under load | [storm-roofline](design/storm-roofline.md) | The slowest wakes wait for a busy host, or for a chain of 1,100 to 2,000 reads that nothing predicts. Such a chain takes about twice its floor. Stands: yes. |
 | Speed under load | [storm](design/storm.md) | A shelf for reads on a guess; wakes are offered to standbys. Stands: the ideas; paging-policy and scheduling replaced the rules. |
-| Speed under load | [third-copy](design/third-copy.md) | A whole third copy from a boot until the next seal gives a first wake one more host to choose from. It was built, gained nothing on 18 machines, and does not fit their disks. Stands: it is not in the product. |
+| Speed under load | [third-copy](design/third-copy.md) | A whole third copy from a boot until the next seal gives a first wake one more host to choose from. It was built, gained nothing on 18 calm machines, and does not fit their disks. A later run speaks for trying it after deploys alone. Stands: it is not in the product. |
 | Speed under load | [threads-abreast](design/threads-abreast.md) | Threads that fault on one page share its read, and a page load may end before its records buy a stream. Go's page loads read about half as much. Stands: yes. |
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
@@ -225,6 +225,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [fleet-recipe](runs/fleet-recipe.md) | The commands, sizes and times with which 3,000 nodes, 400,000 apps and the storm with machines killed were run. |
 | Tests and measurements | [fleet-runs](runs/fleet-runs.md) | Many machines play one timetable; the earlier large runs. Stands: yes. |
 | Tests and measurements | [fleet-share-of-1200](runs/fleet-share-of-1200.md) | On 48 machines 60 of 1,200 wakes missed, where 6 may. 34 were slow, 28 of them on a host that was short of processors; the others booted or were not cold. |
+| Tests and measurements | [fleet-share-of-67b46f6b](runs/fleet-share-of-67b46f6b.md) | 1,200 wakes had a p99 of 439 ms, and 7 missed 500 ms, so the target is missed by one. Five of the seven were first wakes after a deploy, on two busy hosts each. |
 | Tests and measurements | [fleet-share-of-d6f80b0b](runs/fleet-share-of-d6f80b0b.md) | 14 of 350 wakes missed 500 ms, where 1 in 200 may. None booted or broke a rule, and 13 ran on a host that was short of processors. |
 | Tests and measurements | [fleet-share-on-machines](runs/fleet-share-on-machines.md) | With the true timers, 23 of 300 wakes missed 500 ms, against 20 of 90 before this round's work on the wake. The target is not met, and the tail is the hosts' steal. |
 | Tests and measurements | [fleet-strict](runs/fleet-strict.md) | On 3,003 nodes, 15,015 stacks woke within a minute at a p99 of 988 ms. With 5% of the machines silent, 170 wakes missed, and every replica kept every write. Stands: yes. |
@@ -267,6 +268,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [three-unseen-apps](runs/three-unseen-apps.md) | Parse Server, MediaWiki and Tryton wake on new routes with no fault on the disk. They are held for about 100 ms, and the rest is mostly their own work. Stands: yes. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [variety-before-the-speed-work](runs/variety-before-the-speed-work.md) | With full-size heaps the slowest tenth takes 389 ms, about twice its limit, and 987 when each core is taken a quarter of the time. Redmine's whole load and the faults of a forked Ruby make most of it. The fixes since `3674944e` cost no time that shows on a calm host. Stands: yes. |
+| Tests and measurements | [variety-of-67b46f6b](runs/variety-of-67b46f6b.md) | The slowest tenth takes 0.80 of `3674944e`'s time on a calm host and 1.16 with steal, so the aim of 0.7 is missed. Next requests keep under 500 ms at p99 when calm, and not with steal. Stands: yes. |
 | Tests and measurements | [variety-of-d6f80b0b](runs/variety-of-d6f80b0b.md) | Over 13 kinds of app the median wake is 0.85 to 0.91 of the release's, and 4 of 117 wakes took over 500 ms, against 7. The target of the time awake plus 300 ms is missed in two runs of three. Stands: yes. |
 | Tests and measurements | [what-the-fixes-cost](runs/what-the-fixes-cost.md) | The fixes since `5369cf9` are kept at their cost, which is timed against that release. Stands: yes. |
 | Tests and measurements | [what-whole-loads-cost](runs/what-whole-loads-cost.md) | With heaps of 128 MB and less, a lone wake, a burst and a slow disk are 1.6 to 2 times slower at the median than in `193cba1`. Stands: yes. |
@@ -286,7 +288,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [removed-pair-takes-writes](bugs/open/removed-pair-takes-writes.md) | A | Two removed nodes that still run, cut off together, acknowledge writes that the app then lacks. | open |
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away. | open |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
-| [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it. | open |
+| [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it, and may by then have moved the first part. | open |
 | [commands-have-own-tmp](bugs/open/commands-have-own-tmp.md) | B | A lock in `/tmp` keeps no two commands apart, and a command cannot clear the app's scratch folders, since each has its own. | open |
 | [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | open |
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | open |

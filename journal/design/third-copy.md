@@ -1,6 +1,6 @@
 # A third copy of the images for a first wake
 
-Topic: Speed under load. A whole third copy from a boot until the next seal gives a first wake one more host to choose from. It was built, gained nothing on 18 machines, and does not fit their disks. Stands: it is not in the product.
+Topic: Speed under load. A whole third copy from a boot until the next seal gives a first wake one more host to choose from. It was built, gained nothing on 18 calm machines, and does not fit their disks. A later run speaks for trying it after deploys alone. Stands: it is not in the product.
 
 **Problem.** In [the last run on busy hosts](../runs/fleet-share-of-d6f80b0b.md), twelve of 14 late wakes were a stack's first, and six had a calm third replica that lacked the images. [A model](choosing-a-node.md#which-rule) gave three holders 0.6 of the late wakes of two.
 
@@ -31,5 +31,8 @@ The run therefore says little of busy hosts, where the earlier count and the mod
 - **It does not fit.** It is one more image for each sleeper: about 7 GB on a machine with a true share, which [had 2.4 to 11 GB free](../runs/rush-on-machines.md). The rule that protects the disk would refuse most of the copies just when they are wanted.
 - **It is not brief.** We had thought of it as lasting minutes. But an update of libc renews every sleeper, and most of a real fleet's do not wake for days. So nearly all would have it: half as much disk again, and twice the traffic of a renewal.
 - **Its reason has shrunk.** With the working set carried over a boot, six requests after a renewal took 190 ms at the median in this run. They had taken 324, with larger heaps.
+
+**We may have dropped it too soon.** In [the run on 48 machines](../runs/fleet-share-of-67b46f6b.md#why-the-last-were-last) that followed, hosts were busier, and three of the seven late wakes had a calm third replica. All three followed a deploy.
+A copy for deploys alone would be rare in a real fleet, which answers the second objection, though not the first in `fleet-share`. That is an estimate again.
 
 **Not built:** choosing the standby of a booted stack by its host's steal over minutes. That copy is whole anyway, so the choice is free, but it would foretell the host of a wake days later no better than chance, for all we know.

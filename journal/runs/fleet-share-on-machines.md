@@ -12,7 +12,7 @@ Each was written down before its run.
 4. Does that hold with the true timers, the rule always on, and the new pacing of saves and copies?
 5. With [escorts](../design/one-core-for-a-chain.md), [a head start](../design/hello.md), [leading in](../design/leading-in.md) and [a better choice of node](../design/choosing-a-node.md), how many of 1,200 wakes miss, and how many of those ran on a calm host? Only so many wakes give a p99. 48 machines with five rounds take as many machine-hours as 30 with eight, in two thirds of the time. [That run has its own page](fleet-share-of-1200.md).
 6. That run had 26 misses that were not slow wakes: boots after the update of libc, sleepers that were not cold, and moves that failed. Each has had a fix since. Are they gone on separate machines, with standbys and evening out at work, and what is left? Fourteen machines give 350 wakes, in which 7 or 8 such misses would be expected otherwise. [They are gone.](fleet-share-of-d6f80b0b.md)
-7. With the working set carried over a boot, and faults that pass copies and interrupts, do at most 6 of 1,200 wakes miss, at the true sizes and timers? As in the fifth, that takes 48 machines and five rounds.
+7. With the working set carried over a boot, and faults that pass copies and interrupts, do at most 6 of 1,200 wakes miss, at the true sizes and timers? As in the fifth, that takes 48 machines and five rounds. [Seven did.](fleet-share-of-67b46f6b.md)
 
 ## The runs
 

@@ -14,7 +14,7 @@ Nothing broke on those machines' own disks. So **the second question** is where 
     B: --rounds 1 --stacks 20 --heap-mb 192 --db-mb 24 --cache-mb 16 --lighter 4 --idle 1s --follow 1s --window 30s --renew-within 1m --rush 2,5,10
     C, D: --rounds 1 --registered 20 --idle 2s --follow 2s --window 40s --renew-within 1m --rush 1,4
 
-A, C and D have the true sizes. A and B ran `215a49dc`, before [the last work on the wake](../design/working-set-by-content.md), and C and D `c275e35e`, with most of it. Each ran once.
+A, C and D have the true sizes. A and B ran `215a49dc`, before [the last work on the wake](fleet-share-of-67b46f6b.md), and C and D `c275e35e`, with most of it. Each ran once.
 The machines were virtual: 8 cores of AMD EPYC, disks of about 3 GB/s with 79 µs for 4 KiB, a round trip of 1.5 ms, and next to no steal. One of those in A to C had an earlier kernel, and could not take the others' images.
 
 **A rush is easier than a round in two ways.** Its stacks idle for seconds, so their pools keep their connections. And only the client's own machine drops a stack's files from the page cache.

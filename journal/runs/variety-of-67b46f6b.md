@@ -100,3 +100,17 @@ Six requests at once make 12 of the calm 15, and 10 of those with steal. For lat
 **One run decides the result with steal.** In the new code's first run 126 of Gitea's next requests were late, against one in the old code's run with the same seed. That run also had the two slowest wakes, 2,505 and 1,478.
 During its slowest wakes the hot node computed 68% of the time and lost 24% to steal, where the old code's computed 56%. It woke 4 stacks on standbys in those two storms, against 11.
 So the new code may keep too much on a node that is short of cores. That is a guess: the cause was not traced, and the run was not repeated.
+
+## One guess, tried
+
+[The door's new rule](../design/door-beside-loads.md) had also taken apps that are being loaded out of a node's forecast for a wake. The commit "Count apps that are being loaded in a wake's delay" puts them back, and the next one reverts it.
+One crowd on another 32-core machine met three storms with steal in each run, in the order with, without, without, with, with, without. The last two pairs had the seed 660201.
+
+| Each pair | Without it | With it |
+|---|---|---|
+| Of 75 wakes: on standbys | 7, 13, 7 | 9, 9, 11 |
+| Their slowest tenth | 658, 1,404, 760 | 523, 767, 754 |
+| Next requests: p99 | 406, 4,367, 369 | 277, 885, 745 |
+| … late ones of Gitea | 0, 116, 0 | 0, 0, 0 |
+
+No more wakes moved, so the guess about standbys is wrong, or the cause lies elsewhere. **Gitea's collapse is real, though:** it came again in one of four runs with that seed. What its requests wait for is still not known.

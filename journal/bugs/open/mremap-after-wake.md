@@ -1,4 +1,4 @@
-# `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it.
+# `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it, and may by then have moved the first part.
 
 Status: open. Rank B10.
 

@@ -7,13 +7,17 @@ From the developers' own runs and reading; they are models. It is known bug 45.
 **How it showed.** At `68dcb90` the p99 was 660 to 690 ms for the mixed storm, about 1,300 ms for 13 kinds of app, and about 3,100 ms on two cores. The largest run had 827
 machines.
 
-**Now.** [The whole fleet](../../runs/fleet-strict.md#the-result), with small stacks and short of processors, had a p99 of 988 ms. Beside faults it refused three wakes.
+**Now.** [`fleet-share` on 48 machines](../../runs/fleet-share-of-67b46f6b.md) has a p99 of 439 ms, and 7 of 1,200 wakes were late, where 6 may be. Five were first wakes after a deploy, with both holders on busy hosts.
+In [`variety`](../../runs/variety-of-67b46f6b.md) 6 of 150 wakes were late on a calm host, and 20 with steal. With steal, Gitea's next requests now and then queue for seconds, which is not traced. None was refused.
+[On a disk of 3,000 requests a second](../../runs/rush-on-machines.md#on-capped-disks), 6 of 45 first wakes were late.
+
+**Earlier.** [The whole fleet](../../runs/fleet-strict.md#the-result), with small stacks and short of processors, had a p99 of 988 ms. Beside faults it refused three wakes.
 [On 48 machines](../../runs/fleet-share-of-1200.md), 60 of 1,200 wakes of `fleet-share` missed. 34 were slow, most of them on hosts that were short of processors. [Later, on 14](../../runs/fleet-share-of-d6f80b0b.md), 14 of 350 did, and all were slow.
 [The true `mixed-storm`](../../runs/mixed-storm-of-0c2204c0.md) of `0c2204c0` has a p99 of 3,052 ms over 1,104 wakes. One of its three runs, on a host very short of processors, refused 2 wakes and 38 next requests, and failed 15. The other two had 9 late wakes of 736.
 In [the true `full-storm`](../../runs/full-storm-of-6a19c98b.md) of `6a19c98b`, none of 126 wakes took over 500 ms, and no next request did. In `small`, at `5689e1c8`, 5 of 135 did.
 [What they wait for](../../design/storm-roofline.md) has its own page. In a short form `slow-disk` [now meets its median](../../design/capped-disks.md#when-requests-run-out), and refused nothing.
 
-**Before.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
+**Before that.** [At full size](../../runs/figures-of-bd82166c.md), `bd82166c`'s `mixed-storm` has a p99 of 965 ms over 1,104 wakes, against `193cba1`'s 908. In one of its three runs even small stacks took 2 s, and 20 next requests were refused, for a cause that is not known. In the first storms of its `full-storm`, 19 wakes of 98 took over 500 ms.
 In [quick forms](../../runs/storms-of-ff301f88.md) of `ff301f88`, `mixed-storm` has a p99 of 344 ms over 1,104 wakes, 0.71 of `193cba1`'s. The slowest of 52 in `variety` took 460.
 In the quick `full-storm` 4 wakes of 63 took over 500 ms, and the slowest 881. Its slowest next request took 2.8 s, against `193cba1`'s 1.1. The likely cause is that [a long chain of faults makes streaming look too dear](../../design/pricing-streams.md).
 
