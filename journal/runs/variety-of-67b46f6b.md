@@ -43,7 +43,7 @@ The new code woke 13 of its 300 on standbys, against 52.
 
 ## The path, beside the limit
 
-These are the new code's means. "First" is a stack's first wake after its deploy.
+These are the new code's means. "First" is a stack's first wake after its deploy. For Redmine and Gitea the table books some time under the servers that is really `running`.
 
 | | Calm: first | Its slowest tenth | Later | Its slowest tenth | Steal: first | Its slowest tenth | Later | Its slowest tenth |
 |---|---|---|---|---|---|---|---|---|
