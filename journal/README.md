@@ -254,6 +254,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
+| Tests and measurements | [storms-of-67b46f6b](runs/storms-of-67b46f6b.md) | In short forms on a noisy host, `full-storm` is quicker than at `3674944e`. `mixed-storm` and `small` are not shown to be no worse: one run of the first refused 11 requests while reads were slow, and one of the second was slower. Stands: yes. |
 | Tests and measurements | [storms-of-ff301f88](runs/storms-of-ff301f88.md) | The quick mixed storm's p99 is 344 ms against 486; large heaps still miss 500 ms, and their slowest next requests got worse. Stands: yes; figures-of-bd82166c has the full-size runs. |
 | Tests and measurements | [testers-of-004b184f](runs/testers-of-004b184f.md) | Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 28 more, about half of them the fixes' own. |
 | Tests and measurements | [testers-of-07dca7de](runs/testers-of-07dca7de.md) | Three models that wrote none of the code tried `07dca7de` on real nodes for an hour each. The log lost no confirmed write; the losses were in images and the archive. |
