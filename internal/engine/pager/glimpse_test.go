@@ -87,6 +87,48 @@ func TestAnUnreadFaultWhoseReadHangsLeavesAWorkerForOtherThreads(t *testing.T) {
 	require.True(t, passed)
 }
 
+func TestADamagedPageThatAThreadWasRefusedKillsNobody(t *testing.T) {
+	t.Parallel()
+	s, standby := boot(t, compile(t, "guarded")), t.TempDir()
+	s.Sleep()
+	require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+	isGlimpsed := func(seed int) bool {
+		require.NoError(t, os.RemoveAll(s.Dir))
+		require.NoError(t, os.CopyFS(s.Dir, os.DirFS(standby)))
+		var lost, wanted atomic.Bool
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+			o.Image.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+				if lost.Load() {
+					wanted.Store(true)
+					return nil, os.ErrNotExist
+				}
+				return image.ReadBlock(ctx, standby, ref, id)
+			}
+		}))
+		defer s.Kill()
+		if !s.Pager.CanLog() {
+			t.Skip("this kernel cannot log a thread's faults")
+		}
+		require.Equal(t, "ok", s.Ask(fmt.Sprint(seed, " 100")))
+		require.Equal(t, "ok", s.Ask("0 0"))
+		layers, _ := filepath.Glob(filepath.Join(s.Dir, "*.layer"))
+		for _, layer := range layers {
+			require.NoError(t, os.Truncate(layer, 0))
+		}
+		lost.Store(true)
+		s.Pager.ServeBesideACopy(200 * time.Millisecond)
+		lost.Store(false)
+		require.NoError(t, s.Pager.Err())
+		require.Equal(t, "ok", s.Ask(fmt.Sprint(seed+1, " 100")))
+		return wanted.Load()
+	}
+	glimpsed := false
+	for seed, deadline := 1, time.Now().Add(2*time.Minute); !glimpsed && time.Now().Before(deadline); seed += 2 { // on a busy machine the log may be over
+		glimpsed = isGlimpsed(seed)
+	}
+	require.True(t, glimpsed)
+}
+
 // A fault that a signal withdraws leaves an event next in line, however recently the kernel has said that there is none.
 func TestNoEventIsReadBesideACopyThatHasStalled(t *testing.T) {
 	t.Parallel()

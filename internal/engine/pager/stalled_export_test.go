@@ -81,3 +81,18 @@ func (p *Pager) Logs() int { return int(p.logs.Load()) }
 
 // Serving counts the workers that are at one of the tree's messages.
 func (p *Pager) Serving() int { return int(p.serving.Load()) }
+
+// ServeBesideACopy stands for a worker that is woken while a copy has stalled for a while.
+func (p *Pager) ServeBesideACopy(stall time.Duration) {
+	goOn, served := p.StallCopy(), make(chan struct{})
+	go func() {
+		defer close(served)
+		p.fail(p.originals[0].space.serve(p.ctx, &worker{scratch: make([]byte, 2*pageSize)}))
+	}()
+	select {
+	case <-served:
+	case <-time.After(stall):
+	}
+	goOn()
+	<-served
+}

@@ -1,0 +1,13 @@
+# After a wake, touching a `PROT_NONE` page whose stored copy was damaged could kill the app, which never needed that page.
+
+Status: fixed. Rank C.
+
+A lead of a tester, a model, from reading [the change that serves faults unread](../../design/faults-beside-copies.md). No release has it. Its test then killed the program at the first try.
+
+**Cause.** The kernel logs a fault before it checks the page's protection. So a worker took a touch of a guard page for a fault to serve, and ended the tree when no copy of the page was sound.
+
+**Fix.** A failure to serve an unread fault ends nothing. If the thread does wait for that page, its message is still there, and is served or fails as any other.
+
+**Cost.** A page that is needed and lost may be asked of the standby twice before the part ends.
+
+**Test.** `TestADamagedPageThatAThreadWasRefusedKillsNobody`.
