@@ -85,17 +85,32 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound
 	if isSound != nil {
 		watched = q.prepareLanding(len(into))
 	}
-	target, patience := []byte(watched), longestWatch
+	target := []byte(watched)
 	if watched == nil {
 		var pinner runtime.Pinner // the kernel has the buffer until the event has come
 		pinner.Pin(&into[0])
 		defer pinner.Unpin()
-		target, patience = into, longestRead
+		target = into
 	}
 	if !q.submit(file, target, offset) {
 		return false
 	}
-	for asks := watched != nil; s.slowLead < slowDisk && !q.hasEnded() && time.Since(began) < patience; {
+	if s.endsEarly(began, watched, into, isSound) {
+		return true
+	}
+	read := q.awaitLast()
+	s.noteRead(time.Since(began))
+	copy(into, watched)
+	return read == len(into)
+}
+
+// endsEarly spins for the last read, and reports whether into has its bytes before the disk has said so. watched may be nil.
+func (s *Spinner) endsEarly(began time.Time, watched landing, into []byte, isSound func() bool) bool {
+	patience := longestRead
+	if watched != nil {
+		patience = longestWatch
+	}
+	for asks := watched != nil; s.slowLead < slowDisk && !s.queue.hasEnded() && time.Since(began) < patience; {
 		if asks && watched.copyIfFull(into) {
 			if took := time.Since(began); isSound() {
 				s.noteRead(took)
@@ -104,10 +119,7 @@ func ReadAt(ctx context.Context, file *os.File, into []byte, offset int, isSound
 			asks = false
 		}
 	}
-	read := q.awaitLast()
-	s.noteRead(time.Since(began))
-	copy(into, watched)
-	return read == len(into)
+	return false
 }
 
 func (s *Spinner) noteRead(took time.Duration) {

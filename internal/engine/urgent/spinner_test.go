@@ -70,3 +70,17 @@ func TestASpinnerGivesUpOnASlowDiskButNotForStalls(t *testing.T) {
 	require.False(t, spinsAfter(2*longestRead))
 	require.True(t, spinsAfter(longestRead/3))
 }
+
+// Behind large reads a disk may report several at once, long after it has written the first.
+func TestBytesThatComeLateEndAReadThatIsReportedLater(t *testing.T) {
+	var s Spinner
+	require.True(t, s.queue.open())
+	watched, into := s.queue.prepareLanding(pageBytes), make([]byte, pageBytes)
+	clear(watched) // the disk has written zeros
+	endsAfter := func(took time.Duration) bool {
+		s.slowLead = 0
+		return s.endsEarly(time.Now().Add(-took), watched, into, func() bool { return true })
+	}
+	require.False(t, endsAfter(10*time.Millisecond), "by then it sleeps")
+	require.Eventually(t, func() bool { return endsAfter(2 * longestRead) }, time.Minute, time.Millisecond) // it may lose its processor
+}
