@@ -3,8 +3,6 @@ package capture
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -31,21 +29,24 @@ func (s *saver) readStartTimes() (starttime.Times, error) {
 
 // storeStartTimes puts those of processes where earlier releases look for them.
 func storeStartTimes(state *fdstate.State, times starttime.Times) {
-	state.StartTicks, state.ThreadStartTicks = map[int]uint64{}, map[string]uint64{}
-	for folder, ticks := range times {
+	state.StartTicks, state.ThreadStartTicks, state.UsedTicks = map[int]uint64{}, map[string]uint64{}, map[string][4]uint64{}
+	for folder, past := range times {
+		state.UsedTicks[folder] = past.Used
 		if pid, err := strconv.Atoi(folder); err == nil {
-			state.StartTicks[pid] = ticks
+			state.StartTicks[pid] = past.Start
 		} else {
-			state.ThreadStartTicks[folder] = ticks
+			state.ThreadStartTicks[folder] = past.Start
 		}
 	}
 }
 
 func storedStartTimes(state *fdstate.State) starttime.Times {
 	times := starttime.Times{}
-	maps.Copy(times, state.ThreadStartTicks)
+	for folder, ticks := range state.ThreadStartTicks {
+		times[folder] = starttime.Past{Start: ticks, Used: state.UsedTicks[folder]}
+	}
 	for pid, ticks := range state.StartTicks {
-		times[fmt.Sprint(pid)] = ticks
+		times[strconv.Itoa(pid)] = starttime.Past{Start: ticks, Used: state.UsedTicks[strconv.Itoa(pid)]}
 	}
 	return times
 }

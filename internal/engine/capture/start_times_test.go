@@ -41,6 +41,21 @@ func TestStartTimesThatWereReadAreKept(t *testing.T) {
 	require.Equal(t, "1", part.Ask(`sum("task" in path for path in covers())`), "the others have ended")
 }
 
+func TestProcessorTimesThatWereReadGoOn(t *testing.T) {
+	t.Parallel()
+	part := bootWatcher(t)
+	part.Ask(`(used := lambda: [int(ticks) for task in ["self", "thread-self"] for ticks in stat(task)[11:15]]) and 0`)
+	part.Ask(`(work := "import os\nbegan = os.times()\nwhile os.times().user < began.user + 0.2: sum(range(9999))") and 0`)
+	for range 2 {
+		part.Ask(`exec(work), subprocess.run([sys.executable, "-c", work]), (before := used())`)
+		part.Cycle()
+		part.Cycle() // with no read in between
+		require.Equal(t, "True", part.Ask(`all(now >= then for now, then in zip(used(), before))`))
+		require.Equal(t, "True", part.Ask(`used()[2] == before[2]`), "no child has ended since")
+	}
+	require.Equal(t, "True", part.Ask(`min(used()[::2]) >= 35`), "each waking time adds to those before")
+}
+
 func TestOnlyStatFilesThatWereOpenedAreCovered(t *testing.T) {
 	t.Parallel()
 	part := bootWatcher(t)

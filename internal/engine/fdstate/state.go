@@ -44,6 +44,7 @@ type State struct {
 	PostgresTimeouts map[int][2]uint64     `cbor:"54,keyasint,omitempty"` // the caller's too: by pid
 	Libraries        map[int][]Library     `cbor:"55,keyasint,omitempty"` // the caller's too: by pid
 	Origin           []byte                `cbor:"70,keyasint,omitempty"` // the caller's too: the machine that it was saved on
+	UsedTicks        map[string][4]uint64  `cbor:"80,keyasint,omitempty"` // the caller's too: processor times, by folder in /proc
 }
 
 // Library says where a dynamic loader has noted the numbers of a file.

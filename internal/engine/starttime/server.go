@@ -122,19 +122,24 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadRe
 		} else if err != nil {
 			return nil, fuse.ToStatus(err)
 		}
-		text = withStart(plain, s.times[s.folder(in.NodeId)])
+		text = withPast(plain, s.times[s.folder(in.NodeId)])
 		s.texts.Add(in.Fh, text)
 	}
 	text = text[min(in.Offset, uint64(len(text))):]
 	return fuse.ReadResultData(text[:min(len(text), int(in.Size))]), fuse.OK
 }
 
-func withStart(stat []byte, ticks uint64) []byte {
+func withPast(stat []byte, past Past) []byte {
 	const nameField = 2 // it may hold spaces
 	nameEnd := max(bytes.LastIndexByte(stat, ')'), 0)
 	fields := bytes.Split(stat[nameEnd:], []byte(" "))
 	if at := proc.StatStartTicks - nameField; at < len(fields) {
-		fields[at] = strconv.AppendUint(nil, ticks, 10)
+		fields[at] = strconv.AppendUint(nil, past.Start, 10)
+		for i, earlier := range past.Used {
+			field := &fields[proc.StatUserTicks-nameField+i]
+			since, _ := strconv.ParseUint(string(*field), 10, 64) // the kernel wrote it
+			*field = strconv.AppendUint(nil, earlier+since, 10)
+		}
 	}
 	return append(stat[:nameEnd:nameEnd], bytes.Join(fields, []byte(" "))...)
 }

@@ -1,7 +1,8 @@
-// Package starttime lets restored processes keep their start times.
+// Package starttime lets restored processes keep their start times, and the processor time that /proc shows.
 //
 // Java, psutil and supervisors know a process by its pid and the start time in /proc/PID/stat, and the kernel cannot set that time.
-// So each such file that was opened is covered with one that the node serves: the kernel's text of the moment, with the old time in it.
+// Nor can it set the processor times there, whose differences libraries of metrics report.
+// So each such file that was opened is covered with one that the node serves: the kernel's text of the moment, with the task's past in it.
 // The kernel removes a cover when its process is reaped.
 package starttime
 
@@ -28,8 +29,14 @@ const (
 	staging = "/proc/fs"
 )
 
-// Times has start times in clock ticks, by a task's folder in /proc, both as the processes see them.
-type Times map[string]uint64
+// Past is what a task's stat file has said of it, in clock ticks.
+type Past struct {
+	Start uint64
+	Used  [4]uint64 // from proc.StatUserTicks on: its own processor times, and its reaped children's
+}
+
+// Times is by a task's folder in /proc, as the processes see it.
+type Times map[string]Past
 
 // ThreadFolder returns a thread's folder. A process's is its pid.
 func ThreadFolder(pid, tid int) string { return fmt.Sprint(pid, "/task/", tid) }
@@ -89,7 +96,7 @@ func (times Times) read(init *stub.Init, folders []string) error {
 		if err != nil {
 			return err
 		}
-		times[folder] = fields[proc.StatStartTicks]
+		times[folder] = Past{fields[proc.StatStartTicks], [4]uint64(fields[proc.StatUserTicks:])}
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 # CPU clocks start from zero at each wake.
 
-Status: open. Rank B.
+Status: partly fixed. Rank B.
 
 `time.process_time()` went from 1.5 s to 0 over a sleep. A woken process is a new task, and Linux has no way to give it a past.
 
@@ -15,6 +15,9 @@ Status: open. Rank B.
 
 `docs/compatibility.md` states it. CPU timers keep their time left, which `TestTimersGoOn` checks.
 
-**Why no fix is possible.** Linux has no call that sets these clocks, answering from outside breaks programs, and no save can see who has read one. The one harm that was shown, in Node, is mended by its shim.
+**Why no fix is possible.** Linux has no call that sets these clocks, answering from outside breaks programs, and no save can see who has read one.
+
+**What is mended.** Node's `process.cpuUsage()`, by its shim, and [the times in `/proc/PID/stat`](../fixed/processor-load-is-wrong.md), which psutil, prometheus_client and Java's gauge of load read.
+`clock_gettime`, `getrusage` and `times` remain.
 
 **Tests.** `TestTheCPUClockRunsAfterASleep`. `TestTheCPUClockGoesOnAfterASleep` is expected to fail.
