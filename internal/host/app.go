@@ -23,7 +23,8 @@ const webPorts = 500
 type appPart struct {
 	part
 	plain
-	folders persistedFolders
+	folders   persistedFolders
+	borrowing chan struct{} // see awaitLenders
 	// These are guarded by Instance.sleepMu; see precedent.
 	earlier     *pager.Precedent
 	wasRecalled bool
@@ -45,6 +46,7 @@ func (a *appPart) init(in *Instance) *part {
 	}
 	a.earlier = in.host.precedents.take(in.spec.ID)
 	a.folders = persistedFolders{in: in, turn: make(chan struct{}, 1)}
+	a.borrowing = make(chan struct{}, 1)
 	sealed := in.spec.Sealed.Parts[app.Web]
 	if !sealed.Image.IsZero() && sealed.Version != in.spec.Release.Version {
 		sealed = SealedPart{Note: "its image was of an earlier release"}

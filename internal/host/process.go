@@ -49,6 +49,9 @@ type program struct {
 	keptIn func(tried netip.AddrPort, isPostgres bool)
 	// terminal is nil but for a command that has one.
 	terminal *Terminal
+	// sharesTmp is for a command of the current release, which has lenders until it has its folders.
+	sharesTmp bool
+	lenders   lenders
 }
 
 // isOfApp reports whether the program is the app's, or is given its files.
@@ -101,6 +104,8 @@ type process struct {
 	held     chan struct{}              // unless nil, new connections wait until it is closed
 
 	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
+
+	lendsTmp bool // to later commands; guarded by Instance.mu
 
 	closeOnce sync.Once
 	gone      chan struct{} // closed by watch, after the part's state has been updated
@@ -155,6 +160,9 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 	in.processes[proc] = struct{}{}
 	err = context.Cause(in.ctx)
 	in.mu.Unlock()
+	if err == nil {
+		err = proc.borrowTmp()
+	}
 	if err == nil {
 		err = errors.Join(proc.showScratch(), proc.makePlacesInTemp())
 	}

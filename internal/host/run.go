@@ -48,6 +48,7 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 	program := appProgram(in.host.opts.Programs.Command(service.WithNodeShim(in.web.withHome(spec.Release), spec.Argv), spec.Argv), "run", spec.Release, spec.BundleDir)
 	program.yieldsFiles = in.web.isBehind(spec.Release) && !spec.Release.Overlap
 	program.isCandidate, program.keptIn = in.web.folders.isOnTrial(spec.Release), spec.KeptIn
+	program.sharesTmp = !program.isCandidate && spec.Release.Version <= in.currentRelease().Version
 	if program.terminal = spec.Terminal; spec.Terminal != nil && spec.Terminal.Kind != "" && spec.Release.Env["TERM"] == "" {
 		program.Env = append(slices.DeleteFunc(program.Env, func(variable string) bool { return strings.HasPrefix(variable, "TERM=") }), "TERM="+spec.Terminal.Kind)
 	}
@@ -56,24 +57,11 @@ func (in *Instance) Run(ctx context.Context, spec RunSpec) (_ int, err error) {
 
 // runGuest runs a program to its end, within limits that it shares with those of its source. The caller has been admitted as a guest.
 func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
-	program.pool = program.source
-	proc, err := in.newProcess(program, nil)
-	if errors.Is(err, unix.EAGAIN) {
-		return 0, fmt.Errorf("the commands that already run have all the processes that the app may have: %w", err)
-	} else if err != nil {
-		return 0, err
-	}
-	defer proc.close()
-	if err := proc.seedTmp(); err != nil {
-		return 0, err
-	}
-	cmd, err := command(proc.cell, proc.Service, in.uid, nil)
+	proc, cmd, err := in.prepareGuest(ctx, program)
 	if err != nil {
 		return 0, err
 	}
-	if err := proc.attachVolumeForStart(ctx); err != nil {
-		return 0, err
-	}
+	defer proc.close()
 	if program.yieldsFiles && in.spec.GuardFiles != nil {
 		defer in.spec.GuardFiles(proc.fenceUnlessFirst())()
 	}
@@ -90,6 +78,37 @@ func (in *Instance) runGuest(ctx context.Context, program program, stdin io.Read
 		return 0, context.Cause(ctx)
 	}
 	return status, err
+}
+
+// prepareGuest returns a sandbox that has all of the program's folders, and what starts it there.
+func (in *Instance) prepareGuest(ctx context.Context, program program) (proc *process, cmd stub.Command, err error) {
+	if program.pool = program.source; program.sharesTmp {
+		var done func()
+		if program.lenders, done, err = in.web.awaitLenders(ctx, program); err != nil {
+			return nil, cmd, err
+		}
+		defer done()
+	}
+	if proc, err = in.newProcess(program, nil); errors.Is(err, unix.EAGAIN) {
+		return nil, cmd, fmt.Errorf("the commands that already run have all the processes that the app may have: %w", err)
+	} else if err != nil {
+		return nil, cmd, err
+	}
+	proc.lenders = lenders{} // or each command would keep all before it in memory
+	if err = proc.seedTmp(); err == nil {
+		cmd, err = command(proc.cell, proc.Service, in.uid, nil)
+	}
+	if err == nil {
+		err = proc.attachVolumeForStart(ctx)
+	}
+	if err != nil {
+		proc.close()
+		return nil, cmd, err
+	}
+	if program.sharesTmp {
+		proc.lendTmp()
+	}
+	return proc, cmd, nil
 }
 
 // runOnFolder runs a command that may change one of the node's folders, which it sees at path. Shown is as in BuildSpec.
@@ -174,7 +193,7 @@ func spawnAndWait(ctx context.Context, cell *sandbox.Cell, cmd stub.Command) (in
 	case ctx.Err() != nil:
 		return 0, context.Cause(ctx)
 	case err == nil && cell.Init.ExitCode() != 0 && cell.OutOfMemory():
-		return 0, errors.New("the command passed the app's memory limit, which its commands share, and was killed")
+		return 0, errors.New("the command passed the app's memory limit, which its commands share with the files that they have left in /tmp, and was killed")
 	}
 	return cell.Init.ExitCode(), err
 }

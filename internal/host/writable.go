@@ -37,10 +37,8 @@ func (p *process) showScratch() error {
 		return err
 	}
 	defer temp.Close()
-	sources := map[string]string{}
 	for _, folder := range p.folders.Scratch {
-		sources[folder] = app.ScratchDir + folder
-		name := strings.TrimPrefix(sources[folder], sandbox.TempDir+"/")
+		name := strings.TrimPrefix(app.ScratchDir+folder, sandbox.TempDir+"/")
 		err = cmp.Or(err, temp.MkdirAll(name, 0o755), temp.Chown(name, p.in.uid, p.in.uid))
 		for ; name != "."; name = path.Dir(name) {
 			err = cmp.Or(err, temp.Chmod(name, 0o755)) // whatever the node's umask
@@ -48,6 +46,14 @@ func (p *process) showScratch() error {
 	}
 	if err != nil {
 		return err
+	}
+	return p.bindScratch()
+}
+
+func (p *process) bindScratch() error {
+	sources := map[string]string{}
+	for _, folder := range p.folders.Scratch {
+		sources[folder] = app.ScratchDir + folder
 	}
 	return p.cell.Bind(sources)
 }

@@ -7,13 +7,18 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell/internal/engine/stub"
 )
+
+// TempBytes is the size of a temporary folder.
+const TempBytes = 1 << 30
 
 // mountScratch gives /tmp an even device number and /dev/shm an odd one. Both count their inodes from 1, so if
 // a wake gave one the number that the other had, a program would take one file for another. Neither gets a shunned number.
 func (r *root) mountScratch(shunned []uint64) error {
 	for byParity := map[uint32]string{0: TempDir, 1: "/dev/shm"}; len(byParity) > 0; {
-		mount, err := newScratch(1 << 30)
+		mount, err := newScratch(TempBytes)
 		if err != nil {
 			return err
 		}
@@ -58,4 +63,17 @@ func (c *Cell) AttachMemory(path string, sizeBytes int64) (*os.File, error) {
 		return nil, errors.Join(err, unix.Close(mount))
 	}
 	return os.NewFile(uintptr(mount), path), nil
+}
+
+// Borrow shows at path the folder that the lender has there, without the mounts within it. That lasts
+// when the lender has ended. If it has ended already, the error is stub.ErrGone.
+func (c *Cell) Borrow(lender *Cell, path string) error {
+	namespace, err := lender.openMounts()
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) {
+		return stub.ErrGone
+	} else if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	return c.attach(path, func() (int, error) { return cloneIn(namespace, unix.AT_FDCWD, path) })
 }

@@ -1,11 +1,13 @@
-# A lock in `/tmp` keeps no two commands apart, and a command cannot clear the app's scratch folders, since each has its own.
+# A lock in `/tmp` kept no two commands apart, and a command could not clear the app's scratch folders, since each had its own.
 
-Status: open. Rank B.
+Status: fixed. Rank B.
 
 **Found by** a tester, a model. A cron line's `flock -n /tmp/job.lock JOB` ran beside its predecessor, and `run -- rm tmp/cache/*` succeeded while the app went on serving its old page.
 
-**Cause.** `/tmp` is a file system of each sandbox, and every command gets a new sandbox. A lock in `/data` works.
+**Cause.** `/tmp` is a file system of each sandbox, and every command gets a new sandbox.
 
-**Not tried yet.** The app's `/tmp` is a part of its image, is charged to its memory and ends with its version, so a command that shared it would have to keep all that in step. One `/tmp` for all commands that run at a time would mend the lock alone.
+**Fix.** A command mounts the `/tmp` of a running command, or else the app's, and the scratch folders of the app, or else of a running command of its release. [The choice](../../design/commands-tmp.md) has the other ways.
 
-**Test.** `TestACommandSharesTheAppsTmp`, expected to fail.
+**Cost.** What a command leaves in `/tmp` now stays, as on any machine. It counts against the commands' memory, and against the 128 MiB that a sleep saves. The caches of npm and Bun are still each command's own.
+
+**Tests** in `internal/host`: `TestACommandSharesTheAppsTmp`, `TestACommandClearsTheAppsScratchFolder` and `TestALockInTmpKeepsCommandsApartWhateverTheAppDoes`.

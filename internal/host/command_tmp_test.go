@@ -1,0 +1,90 @@
+package host
+
+import (
+	"errors"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidewell/internal/app"
+)
+
+func TestACommandSharesTheAppsTmp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval(`require("fs").writeFileSync("/tmp/lock", "")`)
+	require.Contains(t, s.mustRun("ls /tmp"), "lock")
+
+	s.mustRun(`echo left > /tmp/note; touch "$NPM_CONFIG_CACHE/package"`)
+	s.sleep()
+	require.Equal(t, "left", s.mustRun("cat /tmp/note"))
+	require.Equal(t, FromImage, s.Parts()[app.Web].Origin)
+	require.Equal(t, "false", s.eval(`require("fs").existsSync("/tmp/.npm/package")`))
+}
+
+func scratchStack(t *testing.T) *testStack {
+	s := puppetStack(t, Options{})
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS(s.spec.BundleDir)))
+	require.NoError(t, errors.Join(os.Mkdir(dir+"/cache", 0o755), os.WriteFile(dir+"/cache/shipped", nil, 0o644), os.Chmod(dir, 0o755)))
+	s.spec.BundleDir, s.spec.Release.Scratch = dir, []string{"/app/cache"}
+	s.restart()
+	return s
+}
+
+func TestACommandClearsTheAppsScratchFolder(t *testing.T) {
+	t.Parallel()
+	s := scratchStack(t)
+	s.eval(`require("fs").writeFileSync("cache/page", "old")`)
+	s.mustRun("rm cache/page cache/shipped; chmod 700 cache")
+	require.Equal(t, "0", s.eval(`require("fs").readdirSync("cache").length`))
+	require.Equal(t, "700", s.mustRun("ls cache; stat -c %a cache"), "a later command does not fill it again")
+
+	next := s.spec.Release
+	next.Version++
+	status, err := s.Run(s.context(), RunSpec{Release: next, BundleDir: s.spec.BundleDir, Argv: shell("rm cache/shipped && touch cache/next /tmp/next")})
+	require.NoError(t, err)
+	require.Zero(t, status)
+	require.Empty(t, s.mustRun("ls cache; ls /tmp"), "a release that is not live yet has its own")
+}
+
+// holdLock returns once a command has the lock, which it keeps until the test ends.
+func (s *testStack) holdLock(path string) {
+	input, keeper := io.Pipe()
+	said, output := io.Pipe()
+	spec := RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell("flock -n " + path + " sh -c 'echo; cat'"), Stdin: input, Stdout: output}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, err := s.Run(s.context(), spec)
+		_ = output.CloseWithError(err)
+	}()
+	s.t.Cleanup(func() { _ = keeper.Close(); <-ended })
+	_, err := said.Read(make([]byte, 1))
+	require.NoError(s.t, err)
+}
+
+func TestALockInTmpKeepsCommandsApartWhateverTheAppDoes(t *testing.T) {
+	t.Parallel()
+	s := scratchStack(t)
+	requireHeld := func(path, when string) {
+		status, output := s.run("flock -n -E 9 " + path + " true")
+		assert.Equal(t, 9, status, "%s %s: %s", path, when, output)
+	}
+	s.holdLock("/tmp/job.lock")
+	s.holdLock("cache/job.lock")
+	requireHeld("/tmp/job.lock", "before the app has booted")
+	requireHeld("cache/job.lock", "before the app has booted")
+
+	s.eval(`require("fs").writeFileSync("cache/page", "")`)
+	requireHeld("/tmp/job.lock", "after a boot")
+	require.Equal(t, "page\nshipped", s.mustRun("ls cache"))
+
+	s.spec.Release.Version++
+	s.SetRelease(s.spec.Release, s.spec.BundleDir)
+	requireHeld("/tmp/job.lock", "after a deploy")
+	require.Equal(t, "shipped", s.mustRun("ls cache"))
+}
