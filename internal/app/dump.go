@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// These limits let the settings and the paths travel in a URL.
-const maxRoleSettingsBytes, maxSearchPathsBytes = 16 << 10, 256 << 10
+// These limits let the settings, the paths and the orders travel in a URL.
+const maxRoleSettingsBytes, maxSearchPathsBytes, maxColumnOrdersBytes = 16 << 10, 256 << 10, 256 << 10
 
 // Dump is what a node says about a dump of an app's database, beside its bytes.
 type Dump struct {
@@ -20,6 +20,8 @@ type Dump struct {
 	Untried bool `cbor:"3,keyasint,omitempty"`
 	// SearchPaths are those under which the trial found the right operators for the dump's definitions.
 	SearchPaths map[string]string `cbor:"4,keyasint,omitempty"`
+	// ColumnOrders are those of the tables whose inherited columns the dump alone would put first.
+	ColumnOrders map[string]string `cbor:"5,keyasint,omitempty"`
 }
 
 // UsualSearchPath is the key in SearchPaths of the path that the app had in the trial. The app that is restored to may have another.
@@ -32,6 +34,14 @@ const GivenSearchPath = "given"
 func CheckSearchPaths(paths map[string]string) error {
 	if text, _ := json.Marshal(paths); len(text) > maxSearchPathsBytes { // a map of strings cannot fail
 		return fmt.Errorf("%d definitions compare with operators that the app's search path does not find, which is too many: add their schemas with ALTER ROLE app SET search_path", len(paths))
+	}
+	return nil
+}
+
+// CheckColumnOrders refuses more orders than a restore could be given.
+func CheckColumnOrders(orders map[string]string) error {
+	if text, _ := json.Marshal(orders); len(text) > maxColumnOrdersBytes { // a map of strings cannot fail
+		return fmt.Errorf("the orders of the columns of %d tables are over %d KiB", len(orders), maxColumnOrdersBytes>>10)
 	}
 	return nil
 }

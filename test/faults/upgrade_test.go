@@ -146,11 +146,11 @@ func TestAnUpgradeRefusesWhatADumpWouldChangeWithoutAWord(t *testing.T) {
 	refusal := c.Refused("db", "upgrade", a.name, "--to", "99")
 	for _, change := range []string{
 		`view public."year's end" is refreshed`, "lacks public.queue", "as on sales", "DEFAULT PRIVILEGES",
-		"columns of public.letter would change from (..., sender text, recipient text) to (..., recipient text, sender text)", "public.stamped.other is computed again",
+		"public.stamped.other is computed again",
 		"public.page.words", "connection limit would change", "comment would be lost", "would fail on public.sales",
 	} {
 		require.Contains(t, refusal, change)
 	}
-	require.NotRegexp(t, "public.(fresh|unfilled|mail|stamped.same)|app stops", refusal)
+	require.NotRegexp(t, "public.(fresh|unfilled|mail|letter|stamped.same)|app stops", refusal)
 	require.Equal(t, "6|1", c.SQL(a.name, `SELECT * FROM "year's end", queue`))
 }

@@ -35,15 +35,19 @@ type Backup struct {
 	Redis string
 	// DataBytes is zero if /data stays as it is.
 	DataBytes int64
-	// RoleSettings and SearchPaths are those of the app.Dump, if any.
-	RoleSettings, SearchPaths map[string]string
+	// RoleSettings, SearchPaths and ColumnOrders are those of the app.Dump, if any.
+	RoleSettings, SearchPaths, ColumnOrders map[string]string
 }
 
 // Restore replaces the app's data, and restarts it. Nothing changes unless all of the backup could be loaded.
 func (c *Client) Restore(ctx context.Context, name string, backup Backup, notes io.Writer) error {
 	settings, _ := json.Marshal(backup.RoleSettings) // a map of strings cannot fail
 	paths, _ := json.Marshal(backup.SearchPaths)
-	query := url.Values{"data_bytes": {fmt.Sprint(backup.DataBytes)}, "role_settings": {string(settings)}, "search_paths": {string(paths)}, "redis": {backup.Redis}}
+	orders, _ := json.Marshal(backup.ColumnOrders)
+	query := url.Values{
+		"data_bytes": {fmt.Sprint(backup.DataBytes)}, "role_settings": {string(settings)}, "search_paths": {string(paths)},
+		"column_orders": {string(orders)}, "redis": {backup.Redis},
+	}
 	_, err := c.exchange(ctx, appPath(name, "/restore?"+query.Encode()), backup.Input, nil, notes)
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("%w: the restore is called off, unless it had begun to swap the data in; then it goes on, and `tidewell logs` says so", err)

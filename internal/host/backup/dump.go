@@ -76,11 +76,15 @@ func (k *Keeper) dump(ctx context.Context, dump, notes io.Writer) (about app.Dum
 		return about, err
 	}
 	about.SearchPaths = map[string]string{}
-	err = k.dumpAndTry(ctx, dump, about)
+	err = k.dumpAndTry(ctx, dump, &about)
 	if about.Untried = errors.Is(err, errNoRoomToTry); about.Untried {
 		fmt.Fprintln(notes, "The dump was not tried out: the node is short of disk, or the database is far over its limit.")
 	} else if err != nil {
 		return about, err
+	}
+	if err := app.CheckColumnOrders(about.ColumnOrders); err != nil { // no reason to leave the app without a backup
+		fmt.Fprintf(notes, "A restore puts inherited columns first, since %v: name the columns in each INSERT and SELECT.\n", err)
+		about.ColumnOrders = nil
 	}
 	settings, err := k.roleSettings(ctx)
 	if err == nil && !maps.Equal(settings, about.RoleSettings) {

@@ -63,8 +63,8 @@ type Source struct {
 	DataBytes int64
 	// RoleSettings are those of ALTER ROLE, which no dump holds.
 	RoleSettings map[string]string
-	// SearchPaths are those of the app.Dump, if any.
-	SearchPaths map[string]string
+	// SearchPaths and ColumnOrders are those of the app.Dump, if any.
+	SearchPaths, ColumnOrders map[string]string
 	// Redis is "keep" or "empty", or "" if the user has not said. That is needed only if it is durable.
 	Redis string
 	// Static says that the app is a site, with no process to start afterwards.
@@ -190,6 +190,7 @@ func (k *Keeper) stageDatabase(ctx context.Context, dump *bufio.Reader, b Source
 	defer server.Close()
 	err = k.fillCluster(ctx, server, loading{dump: dump, settings: append(settings, ofRole(b.RoleSettings)...), notes: b.Notes, prepare: func(loader *pgdump.Loader) error {
 		loader.UsePaths(b.SearchPaths)
+		loader.UseColumnOrders(b.ColumnOrders)
 		return nil
 	}})
 	if err != nil {

@@ -43,8 +43,8 @@ var errNoRoomToTry = errors.New("there is no room to try this backup out")
 var ErrWouldNotRestore = errors.New("it would not restore")
 
 // dumpAndTry fails unless the dump loads. With errNoRoomToTry it has still written all of it.
-// It fills in the search paths of about.
-func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump) error {
+// It fills in the search paths and the orders of columns of about.
+func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about *app.Dump) error {
 	major, err := k.askStep(ctx, app.DB, "major_version")
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (k *Keeper) dumpAndTry(ctx context.Context, dump io.Writer, about app.Dump)
 		return err
 	}
 	defer endTurn()
-	err = k.dumpInto(ctx, dump, "", about.SearchPaths, func(ctx context.Context, l loading, _ *dumpHead) error {
+	about.ColumnOrders, err = k.dumpInto(ctx, dump, "", about.SearchPaths, func(ctx context.Context, l loading, _ *dumpHead) error {
 		l.settings, l.notes = ofRole(about.RoleSettings), io.Discard
 		return k.tryDump(ctx, major, l)
 	})
@@ -79,15 +79,15 @@ type loadRefusal struct{ error }
 
 // dumpHead describes the snapshot of a dump. Only one for another major version has an inventory.
 type dumpHead struct {
-	Comparisons map[string]string
-	Inventory   []item
+	Comparisons, ColumnOrders map[string]string
+	Inventory                 []item
 }
 
 // dumpInto has load read a dump as it is made. Its prepare fills in the head, and tells the loader
 // what its definitions must compare with, and to add to paths.
 func (k *Keeper) dumpInto(ctx context.Context, dump io.Writer, forMajor string, paths map[string]string,
 	load func(context.Context, loading, *dumpHead) error,
-) error {
+) (columnOrders map[string]string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copied, feed := io.Pipe()
@@ -102,6 +102,7 @@ func (k *Keeper) dumpInto(ctx context.Context, dump io.Writer, forMajor string, 
 			}
 			err := json.Unmarshal(output.head, &head)
 			loader.Expect(head.Comparisons, paths)
+			loader.UseColumnOrders(head.ColumnOrders)
 			return err
 		}}, &head)
 		_, _ = io.Copy(io.Discard, copied)
@@ -110,14 +111,16 @@ func (k *Keeper) dumpInto(ctx context.Context, dump io.Writer, forMajor string, 
 	if feed.CloseWithError(err); err != nil {
 		cancel()
 	}
-	switch refusal := <-tried; {
-	case err != nil || refusal == nil:
-		return err
-	case errors.Is(refusal, errNoRoomToTry):
-		return refusal
-	default:
-		return loadRefusal{refusal}
+	if refusal := <-tried; err != nil {
+		return nil, err
+	} else if err = refusal; err != nil && !errors.Is(err, errNoRoomToTry) {
+		return nil, loadRefusal{refusal}
 	}
+	var head dumpHead // which a load without room has not read
+	if err := json.Unmarshal(output.head, &head); err != nil {
+		return nil, err
+	}
+	return head.ColumnOrders, err
 }
 
 // headedDump keeps the first line that is written to it, and passes the rest on.

@@ -119,7 +119,7 @@ func (k *Keeper) copyDatabase(ctx context.Context, u Upgrade, b Source, changes 
 			return err
 		}
 	}
-	err = k.dumpInto(ctx, io.Discard, strconv.Itoa(u.Major), map[string]string{}, func(ctx context.Context, l loading, head *dumpHead) error {
+	_, err = k.dumpInto(ctx, io.Discard, strconv.Itoa(u.Major), map[string]string{}, func(ctx context.Context, l loading, head *dumpHead) error {
 		prepare := l.prepare
 		l.settings, l.notes = settings, changes
 		l.prepare = func(loader *pgdump.Loader) error {

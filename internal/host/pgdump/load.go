@@ -27,6 +27,7 @@ type Loader struct {
 	path           dumpsPath
 	paths          map[string]string // by pathKey or app.UsualSearchPath
 	expected       map[string]string // of ListComparisons, in a trial
+	columnOrders   map[string]string // by allQuoted
 	lifted         []liftedCheck
 	unfilled       []string     // statements that refresh a view, and were refused
 	views          []filledView // in the order of their last refresh
@@ -175,7 +176,10 @@ func (l *Loader) run(ctx context.Context, statement string, script *scanner) err
 	} else if refreshes.MatchString(statement) {
 		return l.refresh(ctx, statement)
 	} else if !copyIn.MatchString(statement) {
-		return l.try(ctx, statement, optional)
+		if err := l.try(ctx, statement, optional); err != nil {
+			return err
+		}
+		return l.keepColumnOrder(ctx, statement)
 	}
 	return explain(l.copyRows(ctx, statement, script.rows()))
 }

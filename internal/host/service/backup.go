@@ -44,6 +44,7 @@ func (p Programs) BackupStep(step ...string) Service {
 	env["PGHOST"], env["PGPORT"], env["PGUSER"], env["PGDATABASE"] = "127.0.0.1", strconv.Itoa(PostgresPort), PostgresUser, PostgresDatabase
 	env["PGSSLMODE"], env["PGGSSENCMODE"] = "disable", "disable"
 	env["CATALOG_VERSIONS"], env["COMPARISONS"], env["INVENTORY"] = catalogVersions, pgdump.ListComparisons, inventory
+	env["COLUMN_ORDERS"] = pgdump.ListColumnOrders
 	return Service{
 		User:   "app",
 		Limits: sandbox.Limits{MemoryBytes: 4 << 30, Processes: 64}, // pg_dump holds a whole row, as text, twice

@@ -106,19 +106,20 @@ dump_as() (
 		rm locking
 		ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $CATALOG_VERSIONS" >versions || exit
 		comparisons=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COMPARISONS") || exit
+		orders=$(ask --command "$BEGIN; SET TRANSACTION SNAPSHOT '$snapshot'; SET jit = off; $COLUMN_ORDERS") || exit
 		items=[]
 		[ -z "$3" ] || items=$(inventory "$snapshot") || items=
 		changed=$(changed_since_snapshot .) && now=$(ask --command "$GENERATORS") || exit
 		[[ -z $changed && $now = "$generators" ]] || exit "$OUTDATED"
 		[ -n "$items" ] || exit
-		printf '{"Comparisons": %s, "Inventory": %s}\n%s' "$comparisons" "$items" "$first" && cat
+		printf '{"Comparisons": %s, "ColumnOrders": %s, "Inventory": %s}\n%s' "$comparisons" "$orders" "$items" "$first" && cat
 	} || status=$?
 	[ "$status" != "$OUTDATED" ] && changed=$(changed_since_snapshot t) || exit $((status ? status : 1))
 	[ -z "$changed" ] || exit "$MIGRATED"
 	exit "$status"
 )
 
-# Prints the snapshot's COMPARISONS on one line, for another version with its INVENTORY, and then the dump. A later version's pg_dump may write what this server cannot read.
+# Prints the snapshot's COMPARISONS and COLUMN_ORDERS on one line, for another version with its INVENTORY, and then the dump. A later version's pg_dump may write what this server cannot read.
 # The arguments are the attempts, the major version that the dump is for if that is another, and the port of a shared session.
 dump() {
 	local version major role status
@@ -153,11 +154,6 @@ note_omissions() {
 		SELECT format('The dump lacks %s and its rows, as it was added to the extension %I: take it out with ALTER EXTENSION ... DROP.', c.oid::regclass, extname)
 		FROM pg_class c JOIN pg_depend ON (classid, objid, deptype) = (c.tableoid, c.oid, 'e') JOIN pg_extension e ON e.oid = refobjid
 		WHERE relowner = 'app'::regrole AND relkind IN ('r', 'p', 'm', 'S') AND c.oid <> ALL (coalesce(extconfig, '{}')) ORDER BY 1;
-		SELECT format('A restore puts the inherited columns of %s first, in their parents'' order: name the columns in each INSERT and SELECT.', attrelid::regclass) FROM (
-			SELECT attrelid, attnum, (SELECT min(inhseqno * 10000 + p.attnum) FROM pg_inherits JOIN pg_attribute p ON p.attrelid = inhparent WHERE inhrelid = a.attrelid AND p.attname = a.attname) AS inherited
-			FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid
-			WHERE c.oid IN (SELECT inhrelid FROM pg_inherits) AND relkind = 'r' AND NOT relispartition AND relpersistence <> 't' AND attnum > 0 AND NOT attisdropped) columns
-		GROUP BY attrelid HAVING array_agg(attnum ORDER BY attnum) <> array_agg(attnum ORDER BY inherited, attnum) ORDER BY 1
 	SQL
 }
 

@@ -21,6 +21,7 @@ const (
 	dataFile     = "data.tar"
 	settingsFile = "role-settings.json" // only if there are any
 	pathsFile    = "search-paths.json"  // likewise
+	columnsFile  = "column-orders.json" // likewise
 )
 
 type backupVerb struct {
@@ -40,7 +41,7 @@ func (v *backupVerb) Run(ctx context.Context, api *client.Client) error {
 	}
 	defer os.RemoveAll(partial)
 	dumped, err := v.saveDatabase(ctx, api, partial)
-	for name, values := range map[string]map[string]string{settingsFile: dumped.RoleSettings, pathsFile: dumped.SearchPaths} {
+	for name, values := range map[string]map[string]string{settingsFile: dumped.RoleSettings, pathsFile: dumped.SearchPaths, columnsFile: dumped.ColumnOrders} {
 		if err == nil && len(values) > 0 {
 			err = saveJSON(partial, name, values)
 		}
