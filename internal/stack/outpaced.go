@@ -116,7 +116,7 @@ func (s *session) watchDisk() {
 	for waited, paged := time.Duration(0), s.faultTime(); history.sample(s.Context(), log.Progress); {
 		demand, pagedBefore := m.Pace.Demand(id), paged
 		now := home.Signs{
-			Stake: home.Serving, Lag: history.lag, Starved: history.starved, Stalled: max(demand.Stalled, s.Tenure().Machine().LongestRead(), s.blockedFor()),
+			Stake: home.Serving, Lag: history.lag, Turns: history.turns, Starved: history.starved, Stalled: max(demand.Stalled, s.Tenure().Machine().LongestRead(), s.blockedFor()),
 			Waiting: demand.Waiting, Refused: demand.Refused, OwnWork: m.Pace.IsBusyWithBulk(),
 		}
 		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= bulkBytes)
@@ -135,7 +135,9 @@ func (s *session) watchDisk() {
 		}
 		isLast := best < now.SlowerThan()
 		s.disk.still.hold(isLast && history.othersCommit() && now.ShouldHold(history.stepAge) && !s.drafting.Load())
-		if !history.othersCommit() || !isLast {
+		if waited > 0 && history.othersCommit() && now.IsInDoubt() {
+			continue
+		} else if !history.othersCommit() || !isLast {
 			if waited = max(waited-2*sampleGap, 0); waited == 0 {
 				return
 			}
@@ -169,6 +171,8 @@ type progress struct {
 	// lag is how long each step of this disk has held a commit up. It is 0 unless the disk was behind nearly all the time.
 	lag          time.Duration
 	stepAge      time.Duration // of the step that is under way
+	turns        int           // the polls that each step outlasted
+	stepTurns    int           // and the one that is under way
 	commitsStill int           // samples since committed moved
 	starved      time.Duration // how late this goroutine has lately been to wake
 }
@@ -196,12 +200,13 @@ func (p *progress) sample(ctx context.Context, read func() (stored, committed ui
 	}
 	switch {
 	case 5*level > polls:
-		p.lag, p.stepAge = 0, 0
+		p.lag, p.stepAge, p.turns, p.stepTurns = 0, 0, 0, 0
 	case steps > 0: // by polls, which come as late as the steps do when the processors are short
 		p.lag, p.stepAge = max(lagPoll*time.Duration(polls/steps), p.stepAge), 0
+		p.turns, p.stepTurns = max(polls/steps, p.stepTurns), 0
 	default:
-		p.stepAge += sampleGap
-		p.lag = max(p.lag, p.stepAge)
+		p.stepAge, p.stepTurns = p.stepAge+sampleGap, p.stepTurns+polls
+		p.lag, p.turns = max(p.lag, p.stepAge), max(p.turns, p.stepTurns)
 	}
 	p.pause(ctx, max(time.Until(end), 0))
 	return ctx.Err() == nil

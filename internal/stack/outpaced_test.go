@@ -26,5 +26,6 @@ func TestProgressTellsOneStalledDiskFromAll(t *testing.T) {
 			return stored, stored + 1
 		})
 		require.Equal(t, 50*time.Millisecond, throttled.lag)
+		require.Equal(t, 10, throttled.turns)
 	})
 }

@@ -72,6 +72,7 @@ type Signs struct {
 
 	// The rest is known only of a stack that serves.
 	Lag     time.Duration // of each commit here, behind the other replicas
+	Turns   int           // that this node had on a processor during each such commit
 	Stalled time.Duration // the age of the read that it waits for
 	Bulk    bool          // the commits that lag are large, as those of an import
 	Rival   time.Duration // the greatest delay that the best of the other disks has lately had
@@ -82,8 +83,8 @@ type Signs struct {
 
 // SlowerThan returns the delay that another replica must beat for this node to count as outpaced, or 0 if none can.
 func (s Signs) SlowerThan() time.Duration {
-	switch t, delay := bars[s.Stake], max(s.Delay-time.Duration(s.Pressure*float64(starvedDelay)), s.Stalled); {
-	case s.Starved >= starvation && max(s.Lag, delay) < waitsPerStep*s.Starved: // a boot would only add to the load
+	switch t, delay := bars[s.Stake], s.diskDelay(); {
+	case s.isStarved(): // a boot would only add to the load
 	case s.Lag >= slowCommit: // the log has made the comparison
 		return anyDelay
 	case s.Stolen >= leastStolen:
@@ -94,6 +95,18 @@ func (s Signs) SlowerThan() time.Duration {
 	return 0
 }
 
+func (s Signs) diskDelay() time.Duration {
+	return max(s.Delay-time.Duration(s.Pressure*float64(starvedDelay)), s.Stalled)
+}
+
+// isStarved reports whether waits for a processor can explain the slowness. One long wait among many turns explains none.
+func (s Signs) isStarved() bool {
+	return s.Starved >= starvation && s.Turns < waitsPerStep && max(s.Lag, s.diskDelay()) < waitsPerStep*s.Starved
+}
+
+// IsInDoubt reports whether the log lags and the processors may be the cause. Such a moment counts neither for the disk nor against it.
+func (s Signs) IsInDoubt() bool { return s.Lag >= slowCommit && s.isStarved() }
+
 // ToBeat returns the delay that another replica must beat to get the stack now, or 0 if it stays.
 func (s Signs) ToBeat() time.Duration {
 	patience, crowded := bars[s.Stake].patience, s.Waiting >= crowd || s.Refused
@@ -103,7 +116,7 @@ func (s Signs) ToBeat() time.Duration {
 	// A home writes more than its followers, so under a bulk load it is the last of disks that are alike.
 	alike := s.Rival >= pace.SlowDisk && s.Lag-s.Rival < swampedStandstill
 	if s.Bulk && (alike || !crowded && s.Lag < bulkStandstill) {
-		s.Lag = 0
+		s.Lag, s.Turns = 0, 0
 		if s.Rival >= s.SlowerThan() {
 			return 0
 		}

@@ -34,6 +34,7 @@ func TestAStackMovesOnlyWhenStayingCostsMore(t *testing.T) {
 		"one request leaves a disk that hangs":     {Signs{Stake: Serving, Stalled: 4000 * ms, Waited: 4000 * ms, Waiting: 1}, 1000 * ms},
 		"refusals count as a crowd":                {Signs{Stake: Serving, Delay: 400 * ms, Waited: 4000 * ms, Waiting: 2, Refused: true}, 100 * ms},
 		"a starved node's lag is not its disk's":   {Signs{Stake: Serving, Lag: 1000 * ms, Starved: 200 * ms, Waited: time.Hour, Waiting: 16}, 0},
+		"one stall among many turns explains none": {Signs{Stake: Serving, Lag: 70 * ms, Turns: 14, Starved: 200 * ms, Waited: 4000 * ms, Waiting: 16}, anyDelay},
 		"unless the disk hangs":                    {Signs{Stake: Serving, Lag: 4000 * ms, Starved: 200 * ms, Waited: 4000 * ms, Waiting: 1}, anyDelay},
 		"nor is its slow paging":                   {Signs{Stake: Serving, Delay: 2000 * ms, Pressure: 0.5, Waited: time.Hour, Waiting: 16}, 0},
 		"unless a read hangs":                      {Signs{Stake: Serving, Stalled: 4000 * ms, Pressure: 1, Waited: 4000 * ms, Waiting: 1}, 1000 * ms},
