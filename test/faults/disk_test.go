@@ -93,6 +93,8 @@ func (a *tenant) removeImages(n *dev.Node) {
 // proveReplica has a node serve the whole stack from its own replica, while its vote is needed.
 func (a *tenant) proveReplica(n *dev.Node) {
 	a.t.Helper()
+	replicas := a.Status(a.name).Replicas // a node that has joined anew has the data before it has a vote
+	a.awaitVoters(slices.DeleteFunc(slices.Clone(a.Nodes), func(other *dev.Node) bool { return other != n && !slices.Contains(replicas, other.Name) })...)
 	a.write(n)
 	if owner := a.owner(); owner == n {
 		absent := a.Others(n)[0]
