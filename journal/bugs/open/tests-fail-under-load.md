@@ -125,7 +125,15 @@ Of three whole runs with the same chaos tests, one failed three tests within a m
 - `TestNothingFailsBetweenOrDuringOrderlyRestarts` and `TestMarksSequencesAndTheArchiveOutlastAShortDisk` had requests wait for up to 27 s. The record shows the machine's one disk standing still for 26 s, with idle processors, and tests of all three lanes waited too.
   It began 3 s after one package of tests had ended and the next had begun. Whether their deletions or the machine's host caused it is not known. Starvation excuses only 10 s, so such a stall fails the run.
 - `TestThrottledDiskOnTheHome` took 12.5 s of its 10. With a log of each sample, eight runs beside compilers took 5.9 to 9.3 s. In the one that we read, each wait of the node for a processor of over 50 ms had counted its 4 s of patience down again, at twice the rate. The node's own bulk work played no part.
-  `3674944e` has the same rule. Eight more runs took 4.9 to 5.3 s, and eight of `3674944e` 4.9 to 6.1 s. Not tried yet: a starved sample could leave the count as it is. That may cost starved nodes more boots.
+  `3674944e` has the same rule. Eight more runs took 4.9 to 5.3 s, and eight of `3674944e` 4.9 to 6.1 s. It failed again, and is [fixed](../fixed/hitch-excuses-slow-disk.md).
 
 In the next whole run, the race detector failed `TestAFullDiskIsNotOutlivedWithAnHeirThatHasNoRoom` and the five tests beside it. The race was the test's: `require.Never` does not wait for its last check, which read a node that was being stopped.
 The three tests of `internal/cluster` that read nodes so now make the same checks, for as long, in their own goroutine.
+
+## A second fault before the repair had ended
+
+`TestRolledBackDisk` failed once in CI: the app gave no answer for two minutes. Its last step kills one node, to prove that the node which had joined anew can serve.
+It had waited until that node had the data, but not until it had its vote. The log shows the swap of the retired voter ending 12 ms after the killed node's return. Until then two of three voters were away, and 503 is right.
+
+The test was wrong. In 9 of 12 runs the swap ended up to 0.2 s *after* the point at which the test went on, and only the steps before the kill hid that. Repair lets voters take turns, so it may begin seconds later still.
+`proveReplica` now waits for the votes, for all its callers. Nothing after the kill has changed.
