@@ -2,7 +2,6 @@ package known
 
 // bugs has a row for each script in this folder. When a bug is fixed, delete its script and its row.
 var bugs = []bug{
-	{"cluster/idle_device_taken.py", "idle-device-taken.md", racy},
 	{"cluster/image_stays_open.py", "image-held.md", unseen},
 	{"cluster/late_home.py", "late-holder-boots.md", timed},
 	{"cluster/request_unanswered.py", "unanswered-in-chaos.md", unseen},

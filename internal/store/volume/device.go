@@ -56,11 +56,36 @@ var pinMountNamespace = sync.OnceValues(func() (int, error) {
 
 func loopNumber(name string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(name))%loopCount) }
 
+func loopPath(number int) string { return fmt.Sprint("/dev/loop", number) }
+
+// reserveLoop keeps other programs off a device until release, and for as long as it is mounted. To the kernel a device
+// without a file is free, so it gets an empty one, which goes with its last user. If that fails, a wake may get the spare.
+func reserveLoop(number int) (release func()) {
+	device, err := unix.Open(loopPath(number), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return func() {}
+	}
+	if empty, err := unix.MemfdCreate(fileSystemType, unix.MFD_CLOEXEC); err == nil {
+		_ = unix.IoctlLoopConfigure(device, &unix.LoopConfig{Fd: uint32(empty), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}) // or it has one
+		unix.Close(empty)
+	}
+	return func() { unix.Close(device) }
+}
+
+// lingerOn reserves a device for loopLinger, and then removes it unless it is in use.
+func lingerOn(number int) {
+	release := reserveLoop(number)
+	time.AfterFunc(loopLinger, func() {
+		release()
+		_ = controlLoop(unix.LOOP_CTL_REMOVE, number)
+	})
+}
+
 // AddDevice spares a mount with that DeviceName the making of its device, which takes longer than all the rest. It takes no device from anybody.
 // One that is not mounted in time, as after a refused claim, is removed again.
 func AddDevice(name string) {
 	if number := loopNumber(name); controlLoop(unix.LOOP_CTL_ADD, number) == nil { // or the mount tries again
-		time.AfterFunc(loopLinger, func() { _ = controlLoop(unix.LOOP_CTL_REMOVE, number) })
+		lingerOn(number)
 	}
 }
 
@@ -74,8 +99,9 @@ func mountOnOwnDevice(name, dir, options string, busyPatience time.Duration) err
 		if err := controlLoop(unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("add loop device %d: %w", number, err)
 		}
-		err := mountExclusively(fmt.Sprint("/dev/loop", number), dir, options)
-		if err == nil {
+		release := reserveLoop(number)
+		err := mountExclusively(loopPath(number), dir, options)
+		if release(); err == nil {
 			return nil
 		}
 		if isBeingRemoved(number, err) && time.Since(began) < removalPatience || errors.Is(err, unix.EBUSY) && time.Since(began) < busyPatience {
@@ -142,7 +168,7 @@ func removeIdleDevices() {
 	}
 }
 
-// offerLowDevices keeps other programs off a volume's device, which is empty and so counts as free. The kernel hands out the lowest.
+// offerLowDevices keeps other programs off a volume's device in the instants when it is not reserved. The kernel hands out the lowest.
 func offerLowDevices() {
 	for _, number := range missingLowDevices("/sys/block") {
 		_ = controlLoop(unix.LOOP_CTL_ADD, number) // at worst a wake gets the spare

@@ -102,3 +102,30 @@ func TestOtherProgramsAreLeftFreeDevicesBelowTheVolumes(t *testing.T) {
 	}
 	require.Equal(t, []int{3, 5, 6}, missingLowDevices(block))
 }
+
+func TestNoOtherProgramCanTakeADeviceBetweenTwoMounts(t *testing.T) {
+	t.Parallel()
+	opts := MountOptions{UID: testUID, DeviceName: t.TempDir(), SpareDeviceName: t.TempDir(), DevicePatience: patience}
+	disk, err := os.Create(filepath.Join(t.TempDir(), "disk"))
+	require.NoError(t, err)
+	defer disk.Close()
+	AddDevice(opts.DeviceName)
+	for range 3 {
+		// On a slow machine the device may have been removed by now.
+		if device, err := os.OpenFile(loopPath(loopNumber(opts.DeviceName)), os.O_RDWR, 0); err == nil {
+			err := unix.IoctlLoopConfigure(int(device.Fd()), &unix.LoopConfig{Fd: uint32(disk.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}})
+			require.NoError(t, device.Close())
+			require.ErrorIs(t, err, unix.EBUSY)
+		}
+		store := openStore(t, t.TempDir(), Options{})
+		opts.Dir = filepath.Join(t.TempDir(), "mount")
+		mounted, err := Mount(store, &testLog{store: store}, opts)
+		require.NoError(t, err)
+		mounted.Abort()
+		require.Equal(t, opts.DeviceName, mounted.DeviceName())
+	}
+	require.Eventually(t, func() bool {
+		removeIdleDevices() // a child of another test may have had the mount for a while
+		return unix.Access("/sys/block/loop"+strconv.Itoa(loopNumber(opts.DeviceName)), unix.F_OK) != nil
+	}, patience, poll)
+}

@@ -235,6 +235,7 @@ func (m *Mounted) Abort() {
 	m.abort.Do(func() {
 		m.fs.fail(ErrAborted)
 		if m.deviceName != "" {
+			lingerOn(loopNumber(m.deviceName))
 			go offerLowDevices()
 		}
 		if err := errors.Join(unmount(m.dir), os.Remove(m.dir)); err != nil {
