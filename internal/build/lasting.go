@@ -12,9 +12,10 @@ import (
 
 // lasting has the folders of plan.CacheFolder that pass to the next build: downloads that a sum or a server vouches for at each use, and what
 // is named by all of its inputs. A wheel or an extension that was built is named by its source's address, which may hold other code tomorrow.
+// uv asks nobody about a wheel whose name and version it knows, and only PyPI never gives those to another file.
 var lasting = []string{
 	"npm/_cacache", "pnpm/store", "pnpm/metadata*", "pnpm/v[0-9]*", "yarn/v[0-9]*", "node-gyp", "prisma",
-	"pip/http*", "pipenv/http*", "uv/simple-*", "uv/wheels-*", "uv/archive-*",
+	"pip/http*", "pipenv/http*", "uv/simple-*", "uv/wheels-*/pypi", "uv/archive-*",
 	"bundler/compact_index", "bundler/gems",
 	"go/pkg", "go-build",
 	"%2F*", // see shelfOf
@@ -33,7 +34,7 @@ func lastingIn(root *os.Root) (names []string) {
 				return fs.SkipDir
 			}
 		}
-		if strings.Contains(within, "/") {
+		if strings.Count(within, "/") > 1 {
 			return fs.SkipDir
 		}
 		return nil

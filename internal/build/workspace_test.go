@@ -57,8 +57,8 @@ func TestOnlyCachesPassToTheNextBuild(t *testing.T) {
 }
 
 func TestNothingThatWasBuiltFromADownloadIsKept(t *testing.T) {
-	const downloads = "npm/_cacache pip/http-v2 uv/wheels-v5 bundler/gems go/pkg %2F.next%2Fcache"
-	const built = "pip/wheels pipenv/wheels uv/sdists-v9 pypoetry/artifacts bundler/extensions npm/_npx pnpm/dlx installer any/tool"
+	const downloads = "npm/_cacache pip/http-v2 uv/wheels-v5/pypi bundler/gems go/pkg %2F.next%2Fcache"
+	const built = "pip/wheels pipenv/wheels uv/sdists-v9 uv/wheels-v5/index uv/wheels-v5/url pypoetry/artifacts bundler/extensions npm/_npx pnpm/dlx installer any/tool"
 	outside := t.TempDir()
 	require.NoError(t, os.Mkdir(outside+"/v6", 0o755))
 	last := workspaceOf(t, "mkdir -p .tidewell/cache; cd .tidewell/cache; ln -s "+outside+" yarn; mkdir -p "+downloads+" "+built)
