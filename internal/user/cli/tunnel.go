@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/url"
 	"os"
@@ -48,7 +47,7 @@ func (v *tunnelVerb) Run(ctx context.Context, api *client.Client) error {
 	} else {
 		fmt.Printf("redis://%s@%s\n", url.UserPassword("default", password), listener.Addr())
 	}
-	admit := func(caller net.Conn, inUse bool) (io.Reader, error) {
+	admit := func(caller net.Conn, inUse bool) (upstream.Stream, error) {
 		_ = caller.SetDeadline(time.Now().Add(loginTime)) // a read tells if it is closed
 		defer func() { _ = caller.SetDeadline(time.Time{}) }()
 		if v.Part == app.DB {
@@ -61,10 +60,12 @@ func (v *tunnelVerb) Run(ctx context.Context, api *client.Client) error {
 	return nil
 }
 
-// admission returns what the server is to read of a caller who may come in. inUse says that others are in.
-type admission func(caller net.Conn, inUse bool) (io.Reader, error)
+// admission returns a caller who may come in, as the server is to see it. inUse says that others are in.
+type admission func(caller net.Conn, inUse bool) (upstream.Stream, error)
 
-func admitAll(caller net.Conn, _ bool) (io.Reader, error) { return caller, nil }
+func admitAll(caller net.Conn, _ bool) (upstream.Stream, error) {
+	return upstream.Stream{Conn: caller, Reader: caller}, nil
+}
 
 // serveTunnel joins each admitted connection to one from dial, until the listener is closed.
 func serveTunnel(ctx context.Context, listener net.Listener, admit admission, dial func() (net.Conn, error)) {
@@ -79,7 +80,7 @@ func serveTunnel(ctx context.Context, listener net.Listener, admit admission, di
 		}
 		go func() {
 			defer local.Close()
-			sent, err := admit(local, admitted.Load() > 0)
+			caller, err := admit(local, admitted.Load() > 0)
 			if err != nil {
 				return
 			}
@@ -90,7 +91,7 @@ func serveTunnel(ctx context.Context, listener net.Listener, admit admission, di
 				fmt.Fprintln(os.Stderr, "tidewell:", printable(err.Error()))
 				return
 			}
-			upstream.SpliceSession(ctx, upstream.Stream{Conn: local, Reader: sent}, upstream.Stream{Conn: remote, Reader: remote})
+			upstream.SpliceSession(ctx, caller, upstream.Stream{Conn: remote, Reader: remote})
 		}()
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"crypto/subtle"
 	"errors"
 	"io"
+	"net"
+
+	"tidewell/internal/duplex"
 )
 
 // maxLoginBytes bounds all that a caller may send before it is let in.
@@ -22,17 +25,17 @@ var (
 // caller is one who has yet to log in.
 type caller struct {
 	*bufio.Reader
-	conn io.ReadWriter
+	conn net.Conn
 }
 
-func newCaller(conn io.ReadWriter) caller {
+func newCaller(conn net.Conn) caller {
 	return caller{bufio.NewReader(io.LimitReader(conn, maxLoginBytes)), conn}
 }
 
-// admit returns what the server is to read: first, and then whatever the caller sends.
-func (c caller) admit(first []byte) io.Reader {
+// admit returns the caller as the server is to read it: first, and then whatever it sends.
+func (c caller) admit(first []byte) duplex.Stream {
 	early, _ := c.Peek(c.Buffered())
-	return io.MultiReader(bytes.NewReader(first), bytes.NewReader(early), c.conn)
+	return duplex.Stream{Conn: c.conn, Reader: io.MultiReader(bytes.NewReader(first), bytes.NewReader(early), c.conn)}
 }
 
 // say leaves it to the next read to notice a caller that has left.

@@ -2,6 +2,7 @@ package login
 
 import (
 	"io"
+	"net"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 const (
 	secret     = "0pen-sesame"
 	askForTLS  = "\x00\x00\x00\x08\x04\xd2\x16\x2f"
+	askForGSS  = "\x00\x00\x00\x08\x04\xd2\x16\x30"
 	cancel     = "\x00\x00\x00\x10\x04\xd2\x16\x2epid.key."
 	startup    = "\x00\x00\x00\x12\x00\x03\x00\x00user\x00app\x00\x00"
 	myPassword = "p\x00\x00\x00\x10"
@@ -19,7 +21,8 @@ const (
 // What callers send, and what of it the server gets.
 var (
 	toPostgres = map[string]string{
-		askForTLS + startup + myPassword + secret + "\x00query": startup + "query",
+		askForGSS + startup + myPassword + secret + "\x00query": startup + "query",
+		askForTLS + startup + myPassword + secret + "\x00query": "",
 		startup + myPassword + "0pen-sesamX\x00query":           "",
 		startup + "query":             "",
 		startup + "p\x00\x00\x00\x00": "",
@@ -36,13 +39,16 @@ var (
 	}
 )
 
+type recording struct {
+	net.Conn
+	sent io.Reader
+}
+
+func (r *recording) Read(p []byte) (int, error) { return r.sent.Read(p) }
+func (*recording) Write(p []byte) (int, error)  { return len(p), nil }
+
 func passed(sent string) (postgres, redis string) {
-	conn := func() io.ReadWriter {
-		return struct {
-			io.Reader
-			io.Writer
-		}{strings.NewReader(sent), io.Discard}
-	}
+	conn := func() net.Conn { return &recording{sent: strings.NewReader(sent)} }
 	all := func(from io.Reader, err error) string {
 		if err != nil {
 			return ""

@@ -3,36 +3,54 @@ package login
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"net"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tidewell/internal/duplex"
+	"tidewell/internal/selfsigned"
 )
 
 // A first message has one of these in place of a version.
 const cancelCode, sslCode, gssCode = 80877102, 80877103, 80877104
 
-// Postgres returns what the server is to read, once the caller has given the password.
+var serverTLS = sync.OnceValue(func() *tls.Config {
+	both := selfsigned.New()
+	certificate, _ := tls.X509KeyPair(both, both) // which have just been made
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"postgresql"}}
+})
+
+// Postgres returns the caller as the server is to see it, without any TLS, once it has given the password.
 // A request to cancel a query has a session's secret key instead. It passes, with nothing after it, while inUse.
-func Postgres(conn io.ReadWriter, password string, inUse bool) (io.Reader, error) {
+func Postgres(conn net.Conn, password string, inUse bool) (none duplex.Stream, _ error) {
 	c := newCaller(conn)
 	for {
 		first, err := c.readMessage()
 		if err != nil || len(first) < 8 {
-			return nil, cmp.Or(err, errMalformed)
+			return none, cmp.Or(err, errMalformed)
 		}
 		switch binary.BigEndian.Uint32(first[4:]) {
-		case sslCode, gssCode:
+		case sslCode:
+			if c.Buffered() > 0 || c.conn != conn {
+				return none, errMalformed
+			}
+			c.say([]byte("S"))
+			c = newCaller(tls.Server(conn, serverTLS()))
+		case gssCode:
 			c.say([]byte("N"))
 		case cancelCode:
 			if !inUse {
-				return nil, errPassword
+				return none, errPassword
 			}
 			// The server has closed by the time that the caller does.
-			return io.MultiReader(bytes.NewReader(first), untilEnd{c}), nil
+			return duplex.Stream{Conn: c.conn, Reader: io.MultiReader(bytes.NewReader(first), untilEnd{c})}, nil
 		default:
 			if err := c.askPassword(password); err != nil {
-				return nil, err
+				return none, err
 			}
 			return c.admit(first), nil
 		}

@@ -3,19 +3,21 @@ package login
 import (
 	"cmp"
 	"fmt"
-	"io"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tidewell/internal/duplex"
 )
 
 // Redis returns what the server is to read, once the caller has given the password with AUTH or HELLO.
-func Redis(conn io.ReadWriter, password string) (io.Reader, error) {
+func Redis(conn net.Conn, password string) (none duplex.Stream, _ error) {
 	c := newCaller(conn)
 	for {
 		words, err := c.readCommand()
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		at := slices.IndexFunc(words, func(word string) bool { return strings.EqualFold(word, "AUTH") })
 		isHello := at >= 2 && at+2 < len(words) && strings.EqualFold(words[0], "HELLO")

@@ -1,27 +1,47 @@
 package login
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/known"
 )
 
-func TestATunnelsCallerMayAskForTLS(t *testing.T) {
-	const sslRequest = "\x00\x00\x00\x08\x04\xd2\x16\x2f"
+// tunnelled returns a caller's end of a login, and what the server gets of it. An admitted caller is greeted.
+func tunnelled(t *testing.T) (caller net.Conn, passed <-chan string) {
 	caller, tunnel := net.Pipe()
-	defer caller.Close()
+	t.Cleanup(func() { _ = caller.Close() })
+	got := make(chan string, 1)
 	go func() {
+		defer close(got)
 		defer tunnel.Close()
-		_, _ = Postgres(tunnel, "password", false)
+		if admitted, err := Postgres(tunnel, secret, false); err == nil {
+			_, _ = io.WriteString(admitted, "hello")
+			all, _ := io.ReadAll(admitted)
+			got <- string(all)
+		}
 	}()
-	_, err := io.WriteString(caller, sslRequest)
+	return caller, got
+}
+
+func exchange(t *testing.T, conn net.Conn, sent string, answerBytes int) string {
+	_, err := io.WriteString(conn, sent)
 	require.NoError(t, err)
-	answer := make([]byte, 1)
-	_, err = io.ReadFull(caller, answer)
+	answer := make([]byte, answerBytes)
+	_, err = io.ReadFull(conn, answer)
 	require.NoError(t, err)
-	known.Bug(t, "tunnel-speaks-no-tls", func(t known.T) { require.Equal(t, "S", string(answer)) })
+	return string(answer)
+}
+
+func TestATunnelsCallerMayAskForTLS(t *testing.T) {
+	caller, passed := tunnelled(t)
+	require.Equal(t, "S", exchange(t, caller, askForTLS, 1))
+	secured := tls.Client(caller, &tls.Config{InsecureSkipVerify: true}) // as sslmode=require does
+	require.Equal(t, "R\x00\x00\x00\x08\x00\x00\x00\x03", exchange(t, secured, startup, 9))
+	require.Equal(t, "hello", exchange(t, secured, myPassword+secret+"\x00", 5))
+	exchange(t, secured, "query", 0)
+	require.NoError(t, secured.CloseWrite())
+	require.Equal(t, startup+"query", <-passed)
 }

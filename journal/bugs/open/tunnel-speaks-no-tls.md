@@ -1,13 +1,13 @@
-# A tunnel's local port refuses a client with `sslmode=require`.
+# A tunnel's local port refused a client with `sslmode=require`.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
-**Found by** a tester, a model, at `5ca15c95`.
+**Found by** a tester, a model, at `5ca15c95`. psql said "server does not support SSL".
 
-**How it showed.** psql says "server does not support SSL". The URL works as it is printed.
+**Cause.** `tunnel` checks the password itself, on loopback, and had no certificate.
 
-**Cause.** `tunnel` checks the password itself, on loopback, and has no certificate.
+**Fix.** It ends TLS with a self-signed one, as the app's PostgreSQL does. Bytes that a caller sends ahead of the handshake end the connection.
 
-**Why it is open.** Nothing was tried. The login would have to end TLS and hand on the new connection.
+**Cost.** Clients that prefer TLS, as psql does, now use it on loopback.
 
 **Test.** `TestATunnelsCallerMayAskForTLS`.
