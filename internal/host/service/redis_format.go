@@ -12,7 +12,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -65,6 +67,9 @@ func (p Programs) RedisLoads(ctx context.Context, format string) (bool, error) {
 	defer stop()
 	server := exec.CommandContext(ctx, p.RedisServer, "--port", "0", "--unixsocket", "socket", "--save", "")
 	server.Dir, server.Env = dir, p.redisEnv()
+	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread() // whose end would send that signal too
+	defer runtime.UnlockOSThread()
 	log, err := server.StdoutPipe()
 	if err == nil {
 		err = server.Start()
