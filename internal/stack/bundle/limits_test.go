@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/known"
+	"tidewell/internal/format"
 	"tidewell/internal/stack/bundle"
 	"tidewell/internal/store/statefile"
 )
@@ -126,6 +126,12 @@ func TestTheDeepestFolderMayHoldAFile(t *testing.T) {
 	}
 	require.NoError(t, putWithin(127))
 	require.ErrorIs(t, putWithin(129), bundle.ErrInvalid)
-	err := putWithin(128)
-	known.Bug(t, "deepest-folder-holds-nothing", func(t known.T) { require.NoError(t, err) })
+	require.NoError(t, putWithin(128))
+
+	store := open(t, nil)
+	_, err := store.Put(archiveOf(t, tar.Header{Name: strings.Repeat("a/", 129), Typeflag: tar.TypeDir}), "")
+	require.ErrorIs(t, err, bundle.ErrInvalid)
+	store.Level = func() format.Level { return format.Seven }
+	_, err = store.Put(archiveOf(t, file(strings.Repeat("a/", 128)+"file")), "")
+	require.ErrorIs(t, err, format.ErrTooLow, "an earlier replica would refuse it")
 }

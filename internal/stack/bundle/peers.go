@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"tidewell/internal/format"
 	"tidewell/internal/peer"
 )
 
@@ -101,7 +102,7 @@ func (s *Store) fetchFrom(node peer.ID, digest string, others []peer.ID) error {
 	if _, err := io.WriteString(conn, digest); err != nil {
 		return err
 	}
-	_, err = s.put(conn, digest, s.wholeDisk(), func(lender string) (string, error) { return s.Ensure(ctx, lender, others) })
+	_, err = s.put(conn, digest, s.wholeDisk(), func(lender string) (string, error) { return s.Ensure(ctx, lender, others) }, format.Current)
 	return err
 }
 
@@ -159,7 +160,7 @@ func (s *Store) Import(digest string, read func(digest string, take func(io.Read
 		return dir, nil
 	}
 	if err := read(digest, func(archive io.Reader) error {
-		_, err := s.put(archive, digest, s.wholeDisk(), func(lender string) (string, error) { return s.Import(lender, read) })
+		_, err := s.put(archive, digest, s.wholeDisk(), func(lender string) (string, error) { return s.Import(lender, read) }, format.Current)
 		return err
 	}); err != nil {
 		return "", err

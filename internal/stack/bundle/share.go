@@ -101,7 +101,7 @@ func (s *Store) receiveItems(ctx context.Context, t Tree, items []item, heldByte
 	packing.Go(func() {
 		w.CloseWithError(writeFrames(w, func(to *tar.Writer, f *frames) error { return writeItems(to, f, family, items) }))
 	})
-	return s.put(r, "", s.shareOf(ctx, heldBytes), s.findHere)
+	return s.put(r, "", s.shareOf(ctx, heldBytes), s.findHere, s.Level())
 }
 
 func isWorthLending(items []item) bool {

@@ -22,6 +22,7 @@
 package bundle
 
 import (
+	"archive/tar"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -38,6 +39,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tidewell/internal/failpoint"
+	"tidewell/internal/format"
 	"tidewell/internal/pace"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/mask"
@@ -68,6 +70,8 @@ var (
 type Store struct {
 	// Pace, if set, has checks make way for other work.
 	Pace *pace.Scheduler
+	// Level returns the lowest among the nodes, which a new bundle must suit.
+	Level func() format.Level
 
 	bundles, scratch string
 	receipts, pool   string
@@ -93,6 +97,7 @@ type Store struct {
 // store stands alone.
 func Open(dir string, peers *peer.Transport) (*Store, error) {
 	s := &Store{bundles: filepath.Join(dir, "v1"), scratch: filepath.Join(dir, "tmp"), receipts: filepath.Join(dir, "receipts"), pool: filepath.Join(dir, poolName), peers: peers, opened: time.Now()}
+	s.Level = func() format.Level { return format.Current }
 	s.sizes, _ = lru.New[string, int64](4096) // fails only for a size below 1
 	s.listings, _ = lru.New[string, *Listing](4096)
 	s.Discard(s.scratch)
@@ -135,16 +140,16 @@ func (s *Store) Dir(digest string) (dir string, ok bool) {
 // Put stores the archive durably and returns its digest. If want is set, it stores
 // nothing with another digest. It is for files that a release needs, so it may take nearly all of the disk.
 func (s *Store) Put(archive io.Reader, want string) (digest string, err error) {
-	return s.put(archive, want, s.wholeDisk(), s.findHere)
+	return s.put(archive, want, s.wholeDisk(), s.findHere, s.Level())
 }
 
 // Receive is Put for new files of a tenant that has heldBytes in other bundles. They get only a share of the disk.
 func (s *Store) Receive(ctx context.Context, archive io.Reader, want string, heldBytes int64) (digest string, err error) {
-	return s.put(archive, want, s.shareOf(ctx, heldBytes), nil)
+	return s.put(archive, want, s.shareOf(ctx, heldBytes), nil, s.Level())
 }
 
 // put gets the archive's lenders from find. With nil it may have none.
-func (s *Store) put(archive io.Reader, want string, room *room, find finder) (digest string, err error) {
+func (s *Store) put(archive io.Reader, want string, room *room, find finder, level format.Level) (digest string, err error) {
 	work, err := s.Scratch()
 	if err != nil {
 		return "", fmt.Errorf("store release: %w", err)
@@ -185,7 +190,13 @@ func (s *Store) put(archive io.Reader, want string, room *room, find finder) (di
 		_ = mask.Mark(files) // a disk without attributes gets copies
 	}
 	loans.linkOnlyIfMasked(files, family.parent)
-	if err := unpackWith(io.NewSectionReader(file, 0, size), files, room, loans, (*unpacker).extract); err != nil {
+	extract := func(u *unpacker, name string, header *tar.Header, content io.Reader) error {
+		if isDeepest(name) && level < format.Eight {
+			return level.Require(format.Eight, fmt.Sprintf("a file within %d folders", MaxPathDepth))
+		}
+		return u.extract(name, header, content)
+	}
+	if err := unpackWith(io.NewSectionReader(file, 0, size), files, room, loans, extract); err != nil {
 		return "", err
 	}
 	if _, err := mask.Update(files, nil, loans.times); err != nil {

@@ -34,6 +34,8 @@ const (
 	maxWindowBytes = 128 << 20
 )
 
+var errLongPath = fmt.Errorf("the path is over %d bytes long or %d folders deep", maxPathBytes, MaxPathDepth)
+
 var errTooLarge = fmt.Errorf("%w: over %d GiB or %d files unpacked", ErrInvalid, MaxUnpackedBytes>>30, MaxEntries)
 
 // Unpack extracts a compressed archive into dir, which it creates. Nothing can be
@@ -116,11 +118,14 @@ func CheckPath(name string) error {
 	if !filepath.IsLocal(name) {
 		return errors.New("the path leaves the app's folder")
 	}
-	if len(name) > maxPathBytes || strings.Count(name, "/") >= MaxPathDepth {
-		return fmt.Errorf("the path is over %d bytes long or %d folders deep", maxPathBytes, MaxPathDepth)
+	if len(name) > maxPathBytes || strings.Count(name, "/") > MaxPathDepth {
+		return errLongPath
 	}
 	return nil
 }
+
+// isDeepest reports whether a path has as many folders above it as are allowed. Releases before level 8 refuse it.
+func isDeepest(name string) bool { return strings.Count(name, "/") == MaxPathDepth }
 
 func (u *unpacker) extract(name string, header *tar.Header, content io.Reader) error {
 	if err := u.makeFolder(path.Dir(name)); err != nil {
@@ -147,6 +152,8 @@ func (u *unpacker) extract(name string, header *tar.Header, content io.Reader) e
 func (u *unpacker) makeFolder(name string) error {
 	if _, made := u.folders[name]; made {
 		return nil
+	} else if isDeepest(name) {
+		return errLongPath
 	}
 	if err := u.makeFolder(path.Dir(name)); err != nil {
 		return err

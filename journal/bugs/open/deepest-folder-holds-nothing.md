@@ -1,13 +1,11 @@
-# A file inside exactly 128 folders is refused, though the limit is 128.
+# A file inside exactly 128 folders was refused, though the limit is 128.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
-**Found by** a tester, a model, at `5ca15c95`.
+**Found by** a tester, a model, at `5ca15c95`. The upload was refused, and nothing changed.
 
-**How it showed.** The upload is refused, and nothing changes. Inside 127 it is taken.
+**Cause.** `bundle.CheckPath` counted the file's own name as a folder.
 
-**Cause.** `bundle.CheckPath` counts the file's own name as a folder.
-
-**Why it is open.** Nothing was tried. Each replica makes the same check as it unpacks, so one that is not yet upgraded would refuse a release that the others took. Lifting the limit needs a format level.
+**Fix.** It no longer does. Each replica makes the same check as it unpacks, so such a file is refused, with that reason, until every node is at level 8.
 
 **Test.** `TestTheDeepestFolderMayHoldAFile`.
