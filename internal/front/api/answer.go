@@ -41,16 +41,6 @@ func badRequest(err error) error { return failure(http.StatusBadRequest, "%v", e
 // outages are the cluster's own troubles.
 var outages = []error{placement.ErrNoRoom, audit.ErrUnrecorded, directory.ErrUnavailable, stack.ErrUnavailable, stack.ErrUnknown, peer.ErrUnreachable, context.DeadlineExceeded}
 
-// explainToCustomer leaves out the details of an outage, which name nodes' addresses and files. The node's log has them.
-func explainToCustomer(err error) *client.Error {
-	explained := explain(err)
-	at := slices.IndexFunc(outages, func(kind error) bool { return errors.Is(err, kind) })
-	if at < 0 || explained.Status != http.StatusServiceUnavailable {
-		return explained
-	}
-	return failure(explained.Status, "%v; try again, and tell the operator if this lasts", outages[at])
-}
-
 // isOperators reports whether a call has the cluster's own token, here or on the node that has forwarded it.
 func (a *API) isOperators(r *http.Request) bool {
 	if entryOf(r) != 0 {
@@ -102,17 +92,21 @@ func explain(err error) *client.Error {
 
 func (a *API) answering(handler Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := handler(w, r); err != nil {
-			if errors.Is(err, directory.ErrUnavailable) { // as it is to a node that has left the cluster in order to stop
-				err = cmp.Or(r.Context().Err(), err)
-			}
+		tell := func(err error) *client.Error {
 			explained := explain(err)
 			if explained.Status >= 500 && r.Context().Err() == nil {
 				a.Logger.Warn("API call failed", "method", r.Method, "path", r.URL.Path, "error", err)
 			}
 			if !a.isOperators(r) {
-				explained = explainToCustomer(err)
+				return a.explainToCustomer(err)
 			}
+			return explained
+		}
+		if err := handler(explainingWriter{w, tell}, r); err != nil {
+			if errors.Is(err, directory.ErrUnavailable) { // as it is to a node that has left the cluster in order to stop
+				err = cmp.Or(r.Context().Err(), err)
+			}
+			explained := tell(err)
 			writeJSON(w, explained.Status, explained)
 		}
 	})
@@ -145,7 +139,7 @@ func streamed(w http.ResponseWriter, work func(*client.EventWriter) (client.End,
 	if err != nil && events.Withdraw() {
 		return err
 	}
-	finish(events, end, err)
+	finish(events, end, explainFor(w, err))
 	return nil
 }
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/front/client"
-	"tidewell/internal/known"
 	"tidewell/internal/peer"
 )
 
@@ -41,12 +41,27 @@ func TestOnlyTheOperatorLearnsANodesAddressFromAnOutage(t *testing.T) {
 }
 
 func TestAnErrorThatEndsAStreamNamesNoAddress(t *testing.T) {
-	a, w := &API{Options: Options{Token: "own"}}, httptest.NewRecorder()
+	a, w := &API{Options: Options{Token: "own", Logger: slog.New(slog.DiscardHandler)}}, httptest.NewRecorder()
 	a.answering(func(w http.ResponseWriter, _ *http.Request) error {
 		return streamed(w, func(events *client.EventWriter) (client.End, error) {
 			return client.End{}, errors.Join(events.Ping(), fmt.Errorf("%w: dial tcp 10.0.0.7:7071", peer.ErrUnreachable))
 		})
 	}).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/apps/shop/releases", nil))
 	assert.Contains(t, w.Body.String(), peer.ErrUnreachable.Error())
-	known.Bug(t, "errors-name-nodes", func(t known.T) { assert.NotContains(t, w.Body.String(), "10.0.0.7") })
+	assert.NotContains(t, w.Body.String(), "10.0.0.7")
+}
+
+func TestACustomerReadsTheAppsPathsAndAddressesButNoNodes(t *testing.T) {
+	nodes := []member.Node{{PeerAddr: "10.0.0.7:7071", APIAddr: "127.0.0.1:7070"}, {PeerAddr: "[fd00::8]:7071"}, {PeerAddr: "node3.lan:7071"}}
+	const apps = `connect 127.0.0.1:5432, 10.0.0.70:80; open /app/srv/node/x and /srv/nodes/y at index.js:12`
+	for text, want := range map[string]string{
+		apps: apps,
+		"read tcp 10.0.0.7:40112->[fd00::8]:7071: reset": "read tcp (a node)->(a node): reset",
+		"dial node3.lan:7071 and 127.0.0.1:7070":         "dial (a node) and (a node)",
+		`rename /srv/node/a "/srv/node/b/c": I/O error`:  `rename (a node's file) "(a node's file)": I/O error`,
+	} {
+		assert.Equal(t, want, withoutNodes(text, "/srv/node", nodes))
+	}
+	remote := fmt.Errorf("copy /data/a: %w", &peer.RemoteError{Message: "open /mnt/other/volumes/1: I/O error"})
+	assert.Equal(t, "copy /data/a: open (a node's file): I/O error", new(API).explainToCustomer(remote).Message)
 }

@@ -52,6 +52,8 @@ type Options struct {
 	OpenArchive func(location string) (*bucket.Bucket, error)
 	// DNS has the records by which accounts show that they control a domain.
 	DNS account.Resolver
+	// Dir is the node's folder, which no customer is told.
+	Dir string
 	// Token may do everything. So may NextToken, if set, while the cluster's key changes.
 	Token, NextToken string
 	Logger           *slog.Logger

@@ -111,7 +111,8 @@ func (a *API) serveGuest(w http.ResponseWriter, call stackCall, work func(contex
 	}
 	converse(call.Context(), caller, outputPatience, func(ctx context.Context, s streams) (client.End, error) {
 		defer guest.Leave()
-		return work(ctx, guest, s)
+		end, err := work(ctx, guest, s)
+		return end, explainFor(w, err)
 	})
 	return nil
 }
