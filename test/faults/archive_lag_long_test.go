@@ -15,7 +15,7 @@ func TestAnAppWhosePointsAFullDiskTookIsBehindInTheArchive(t *testing.T) {
 	c := harness.Start(t, loneArchivingNode(t))
 	changeDisk(t, c, c.Nodes[0], "-t", "tmpfs", "-o", "size=700m", "tmpfs")
 	c.Deploy("shop", harness.Folder(t, map[string]string{"Procfile": "web: true"}), "--no-start", "--idle", "1h")
-	leaveFree(t, c.Nodes[0].Dir, 80<<20)
+	leaveFree(t, c.Nodes[0].Dir, 30<<20)
 	c.Eventually("the disk is known to be short", func() bool {
 		history, _ := c.API(c.Live()).History(c.Context(), "shop")
 		return history.ShortOfDisk
