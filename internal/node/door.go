@@ -15,20 +15,24 @@ import (
 	"tidewell/internal/front/proxy"
 )
 
+// startPatience is how long visitors wait for a node that is starting. Most starts are shorter, and so refuse nobody.
+const startPatience = 2 * time.Second
+
 // door is a listener whose connections go first to a server that refuses, and then to the real one.
 type door struct {
 	listener *net.TCPListener
 	server   *http.Server
+	wanted   chan struct{} // closed once the real server is ready
 	handOver chan struct{} // closed once the refusing server has let go of the listener
 }
 
-// openDoor refuses over TLS unless config is nil.
-func openDoor(flag, addr string, config *tls.Config) (*door, error) {
+// openDoor leaves connections in the kernel's queue for patience, and then refuses them, over TLS unless config is nil.
+func openDoor(flag, addr string, config *tls.Config, patience time.Duration) (*door, error) {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("listen at %s %s: %w", flag, addr, err)
 	}
-	d := &door{listener: listener.(*net.TCPListener), handOver: make(chan struct{})}
+	d := &door{listener: listener.(*net.TCPListener), wanted: make(chan struct{}), handOver: make(chan struct{})}
 	refusing := &http.Server{
 		Handler: http.HandlerFunc(refuseWhileStarting), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, ErrorLog: log.New(io.Discard, "", 0),
@@ -38,6 +42,11 @@ func openDoor(flag, addr string, config *tls.Config) (*door, error) {
 	refusing.SetKeepAlivesEnabled(false)
 	go func() {
 		defer close(d.handOver)
+		select {
+		case <-d.wanted:
+			return
+		case <-time.After(patience):
+		}
 		if config != nil {
 			_ = refusing.Serve(tls.NewListener(borrowed{listener}, config))
 		} else {
@@ -78,6 +87,7 @@ func (b borrowed) Accept() (net.Conn, error) {
 }
 
 func (d *door) giveTo(server *http.Server) {
+	close(d.wanted)
 	_ = d.listener.SetDeadline(time.Now())
 	<-d.handOver
 	_ = d.listener.SetDeadline(time.Time{})

@@ -16,7 +16,7 @@ import (
 func TestADoorForTLSRefusesOverTLSUntilItIsServed(t *testing.T) {
 	keys := httptest.NewTLSServer(nil)
 	defer keys.Close()
-	d, err := openDoor("--https", "127.0.0.1:0", keys.TLS)
+	d, err := openDoor("--https", "127.0.0.1:0", keys.TLS, 0)
 	require.NoError(t, err)
 	defer d.listener.Close()
 	status := func() int {
@@ -32,7 +32,7 @@ func TestADoorForTLSRefusesOverTLSUntilItIsServed(t *testing.T) {
 }
 
 func TestADoorRefusesAnUploadThatIsSentWholeBeforeItsAnswerIsRead(t *testing.T) {
-	d, err := openDoor("--http", "127.0.0.1:0", nil)
+	d, err := openDoor("--http", "127.0.0.1:0", nil, 0)
 	require.NoError(t, err)
 	defer d.listener.Close()
 	conn, err := net.Dial("tcp", d.listener.Addr().String())
@@ -48,7 +48,7 @@ func TestADoorRefusesAnUploadThatIsSentWholeBeforeItsAnswerIsRead(t *testing.T) 
 }
 
 func TestADoorRefusesHTTP2AndKeepsNoClientFromTheRealServer(t *testing.T) {
-	d, err := openDoor("--http", "127.0.0.1:0", nil)
+	d, err := openDoor("--http", "127.0.0.1:0", nil, 0)
 	require.NoError(t, err)
 	defer d.listener.Close()
 	protocols := new(http.Protocols)
@@ -67,6 +67,25 @@ func TestADoorRefusesHTTP2AndKeepsNoClientFromTheRealServer(t *testing.T) {
 	d.serveApps(&http.Server{Handler: http.NotFoundHandler(), Protocols: protocols}, nil)
 	defer d.server.Close()
 	require.Eventually(t, func() bool { return status() == http.StatusNotFound }, time.Minute, time.Millisecond)
+}
+
+func TestAVisitorWhoComesDuringAShortStartIsServed(t *testing.T) {
+	d, err := openDoor("--http", "127.0.0.1:0", nil, time.Hour)
+	require.NoError(t, err)
+	defer d.listener.Close()
+	conn, err := net.Dial("tcp", d.listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	req, err := http.NewRequest(http.MethodGet, "http://shop.localhost", nil)
+	require.NoError(t, err)
+	require.NoError(t, req.Write(conn))
+	time.Sleep(100 * time.Millisecond) // in which a refusal would come
+	d.serveApps(&http.Server{Handler: http.NotFoundHandler()}, nil)
+	defer d.server.Close()
+	resp, err := http.ReadResponse(bufio.NewReader(conn), req)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	require.Equal(t, http.StatusNotFound, resp.StatusCode)
 }
 
 func TestAStreamAtOneDoorKeepsNoOtherOpen(t *testing.T) {
