@@ -14,17 +14,21 @@ const (
 	busyBytes, busyWindow = 16 << 20, 2 * time.Second
 	// busyMemory is how long the logs may take to get past what bulk work has left in the disk's queue.
 	busyMemory = 3 * time.Second
+	// A disk, or its machine's host, may take a burst far faster than it stores it, and then stand still.
+	// It is given time to store it at storedPerSecond, up to longestOwed. See journal/bugs/fixed/stall-after-burst-boots.md.
+	storedPerSecond, longestOwed = 100 << 20, 10 * time.Second
 	// writeBackTime is how long the kernel may leave what unpaced work has written in its cache.
 	writeBackTime = 35 * time.Second
 )
 
 // bulk knows whether the node's own work keeps its disk busy.
 type bulk struct {
-	mu       sync.Mutex
-	unpaced  int
-	bytes    int // of chores, since windowAt
-	windowAt time.Time
-	busyAt   time.Time
+	mu        sync.Mutex
+	unpaced   int
+	bytes     int // of chores, since windowAt
+	windowAt  time.Time
+	busyUntil time.Time
+	storedAt  time.Time // when a slow disk would have stored all chores so far
 
 	unpacedAt   time.Time // when the last such work ended
 	deviceBytes func() (int64, bool)
@@ -71,11 +75,13 @@ func (b *bulk) unpacedBytes(now time.Time) (bytes int64) {
 func (b *bulk) noteChore(bytes int, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	owed := min(max(b.storedAt.Sub(now), 0)+seconds(float64(bytes)/storedPerSecond), longestOwed)
+	b.storedAt = now.Add(owed)
 	if now.Sub(b.windowAt) > busyWindow {
 		b.bytes, b.windowAt = 0, now
 	}
 	if b.bytes += bytes; b.bytes >= busyBytes {
-		b.bytes, b.windowAt, b.busyAt = 0, now, now
+		b.bytes, b.windowAt, b.busyUntil = 0, now, now.Add(max(busyMemory, owed))
 	}
 }
 
@@ -104,5 +110,5 @@ func (s *Scheduler) IsBusyWithBulk() bool {
 	b.noteChore(int(b.unpacedBytes(time.Now())), time.Now())
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Since(b.busyAt) < busyMemory
+	return time.Now().Before(b.busyUntil)
 }

@@ -75,3 +75,18 @@ func TestABuildExcusesOnlyADiskThatGetsMuchDone(t *testing.T) {
 		require.False(t, isBusyAt(0))
 	})
 }
+
+func TestABurstExcusesTheDiskForAsLongAsStoringItMayTake(t *testing.T) {
+	for megabytes, excused := range map[int]time.Duration{32: busyMemory, 640: 6 * time.Second, 5000: 9 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(Options{})
+			for range megabytes / 16 {
+				s.disk.ownWork.noteChore(16<<20, time.Now())
+			}
+			time.Sleep(excused - time.Millisecond)
+			require.True(t, s.IsBusyWithBulk(), "%d MB", megabytes)
+			time.Sleep(time.Second + time.Millisecond)
+			require.False(t, s.IsBusyWithBulk(), "%d MB", megabytes)
+		})
+	}
+}

@@ -143,7 +143,7 @@ func (s *session) watchDisk() {
 			}
 			continue
 		}
-		waited = min(waited+sampleGap, home.Serving.Patience())
+		waited = min(waited+now.Weigh(sampleGap), home.Serving.Patience())
 		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() && !s.drafting.Load() { // which slows this disk, and leaves it with the images
 			m.Logger.Info("stack leaves this disk", "stack", s.ID, "signs", now)
 			s.giveUp(errOutpaced)

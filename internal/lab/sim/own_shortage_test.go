@@ -146,14 +146,14 @@ func TestEachStallGetsItsWholePatience(t *testing.T) {
 			l.Sleep(stall + time.Second)
 			return pass.Context().Err() == nil
 		}
-		if stays(5 * time.Second) {
+		if stays(7 * time.Second) {
 			l.Failf("it stayed through a long stall")
 		}
 		l.askUntilServed(2)
 		if err := managerOf(l.Node(2).Process()).MoveTo(l.Node(2).Process().Ctx, stackID, 1); err != nil {
 			l.Failf("move back: %v", err)
 		}
-		if l.Sleep(5 * time.Second); !stays(2500 * time.Millisecond) {
+		if l.Sleep(5 * time.Second); !stays(5500 * time.Millisecond) {
 			l.Failf("it left in a short one")
 		}
 	})

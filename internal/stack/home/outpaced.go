@@ -127,6 +127,15 @@ func (s Signs) ToBeat() time.Duration {
 	return s.SlowerThan()
 }
 
+// Weigh returns how much of a wait counts against the patience. A log that stands still has mostly met a stall
+// that ends by itself, and new requests are held meanwhile. So it gets half as long again as one that is slow.
+func (s Signs) Weigh(wait time.Duration) time.Duration {
+	if s.Lag >= holdAfter {
+		return wait * 2 / 3
+	}
+	return wait
+}
+
 // ShouldHold reports whether commits are so slow that the stack will move if they stay so, or if the step of that age never ends.
 func (s Signs) ShouldHold(stepAge time.Duration) bool {
 	if s.Waited = s.Stake.Patience(); stepAge >= holdAfter {
