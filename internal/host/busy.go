@@ -51,7 +51,7 @@ func (in *Instance) Busy(ctx context.Context) string {
 	in.mu.Lock()
 	cpus, hasJobs := in.release.Limits.CPUs, in.release.RunsUnasked()
 	in.mu.Unlock()
-	if reason := cmp.Or(judge(samples, cpus), busyInTransfer(running), busyPrinting(running)); reason != "" {
+	if reason := cmp.Or(judge(samples, cpus), busyInTransfer(running)); reason != "" {
 		return reason
 	}
 	if reason := in.web.agenda(ctx, running).busy(); reason != "" || !hasJobs {
@@ -76,16 +76,6 @@ func (in *Instance) Blockages() (found []sandbox.Blockage) {
 		}
 	}
 	return found
-}
-
-// busyPrinting finds work that uses little processor time only because its output is read slowly.
-func busyPrinting(running map[app.Part]*process) string {
-	for _, name := range app.Parts {
-		if proc := running[name]; proc != nil && proc.output.isHeldBack() {
-			return fmt.Sprintf("%s is working in the background, and prints faster than its log is written", name)
-		}
-	}
-	return ""
 }
 
 func (in *Instance) busyStarting() string {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,19 +17,18 @@ import (
 	"tidewell/internal/host/applog"
 )
 
-// Output for a log is read at most so fast, which holds a faster writer back. Even what the log drops costs the node processor time.
-const loggedBytesPerSecond, loggedBurstBytes = 4 * applog.BytesPerSecond, 16 << 20
+// Only so much of the output is searched for advice. The rest costs the node about as much to read and drop as it cost the tenant to write.
+// No writer is held back: Node would queue its lines until its heap is full.
+const advisedBytesPerSecond, advisedBurstBytes = 4 * applog.BytesPerSecond, 16 << 20
 
 // outputPipe is a pipe whose write end goes to a tenant, and whose content the node
 // copies to a sink and, for a while, to an echo.
 type outputPipe struct {
 	*os.File // the write end
 	// lent is held by a save, during which the write end must stay open.
-	lent    sync.Mutex
-	reader  *os.File
-	copied  chan struct{}
-	hurries atomic.Int32              // see hurry
-	heldAt  atomic.Pointer[time.Time] // when its writer was last made to wait
+	lent   sync.Mutex
+	reader *os.File
+	copied chan struct{}
 
 	mu   sync.Mutex
 	sink io.WriteCloser // may be nil
@@ -67,31 +65,14 @@ func newOutputPipe(uid int, sink io.WriteCloser, echo io.Writer) (*outputPipe, e
 }
 
 func (o *outputPipe) deliverAll(r io.Reader) error {
-	piece, budget := make([]byte, 16<<10), rate.NewLimiter(loggedBytesPerSecond, loggedBurstBytes)
+	piece := make([]byte, 16<<10)
 	for {
 		n, err := r.Read(piece)
 		if err != nil {
 			return err
 		}
-		if o.deliver(piece[:n]); o.sink != nil && o.hurries.Load() == 0 {
-			if delay := budget.ReserveN(time.Now(), n).Delay(); delay > 0 {
-				o.heldAt.Store(new(time.Now()))
-				time.Sleep(delay)
-			}
-		}
+		o.deliver(piece[:n])
 	}
-}
-
-// hurry holds no writer back until its result is called. One that is frozen inside a large write could not be saved.
-func (o *outputPipe) hurry() (relax func()) {
-	o.hurries.Add(1)
-	return func() { o.hurries.Add(-1) }
-}
-
-// isHeldBack reports whether a program has work that only this pipe keeps it from.
-func (o *outputPipe) isHeldBack() bool {
-	at := o.heldAt.Load()
-	return at != nil && time.Since(*at) < time.Second
 }
 
 // takeUnread returns what a pipe holds now, without waiting for more.
@@ -128,7 +109,11 @@ func (o *outputPipe) deliver(text []byte) {
 func (o *outputPipe) adviseIn(log *applog.Log, adviser *advice.Adviser) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	budget := rate.NewLimiter(advisedBytesPerSecond, advisedBurstBytes)
 	o.advise = func(piece []byte) []string {
+		if !budget.AllowN(time.Now(), len(piece)) {
+			return nil
+		}
 		notes := adviser.Read(piece)
 		for _, note := range notes {
 			log.Printf("%s", note)

@@ -2,7 +2,6 @@ package host
 
 import (
 	"bytes"
-	"io"
 	"os"
 	"strings"
 	"testing"
@@ -11,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tidewell/internal/app"
+	"tidewell/internal/host/advice"
+	"tidewell/internal/host/applog"
 	"tidewell/internal/wait"
 )
 
@@ -32,42 +32,18 @@ func TestOutputEndsThoughAnotherProcessHoldsThePipe(t *testing.T) {
 	require.Equal(t, want, got.String())
 }
 
-type nowhere struct{ io.Writer }
-
-func (nowhere) Close() error { return nil }
-
-func TestAFloodOfOutputHoldsItsWriterBack(t *testing.T) {
+func TestAFloodOfOutputIsDroppedUnsearchedAndHoldsNobodyBack(t *testing.T) {
 	t.Parallel()
-	out, err := newOutputPipe(os.Getuid(), nowhere{io.Discard}, nil)
+	log := applog.NewStore(t.TempDir()).Open("shop.1")
+	defer log.Close()
+	out, err := newOutputPipe(os.Getuid(), log.Writer("web"), nil)
 	require.NoError(t, err)
 	defer out.close()
-	began := time.Now()
-	_, err = out.Write(make([]byte, loggedBurstBytes+loggedBytesPerSecond))
-	require.NoError(t, err)
-	require.Greater(t, time.Since(began), 900*time.Millisecond)
-}
-
-func TestAProgramThatItsOutputHoldsBackIsNotIdle(t *testing.T) {
-	t.Parallel()
-	out, err := newOutputPipe(os.Getuid(), nowhere{io.Discard}, nil)
-	require.NoError(t, err)
-	defer out.close()
-	running := map[app.Part]*process{app.Web: {output: out}}
-	require.Empty(t, busyPrinting(running))
-	eventually(t, "it counts as work", func() bool {
-		_, _ = out.Write(make([]byte, loggedBytesPerSecond))
-		return busyPrinting(running) != ""
-	})
-	eventually(t, "that ends", func() bool { return busyPrinting(running) == "" })
-}
-
-func TestOutputIsNotHeldBackDuringAFreeze(t *testing.T) {
-	t.Parallel()
-	out, err := newOutputPipe(os.Getuid(), nowhere{io.Discard}, nil)
-	require.NoError(t, err)
-	defer out.close()
-	defer out.hurry()()
-	_, err = out.Write(make([]byte, 3*loggedBurstBytes))
-	require.NoError(t, err)
-	require.Nil(t, out.heldAt.Load())
+	out.adviseIn(log, &advice.Adviser{})
+	require.NoError(t, out.SetWriteDeadline(time.Now().Add(30*time.Second)))
+	megabyte := bytes.Repeat([]byte("retry 1\n"), 1<<17)
+	for range 256 {
+		_, err = out.Write(megabyte)
+		require.NoError(t, err)
+	}
 }

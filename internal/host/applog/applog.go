@@ -150,23 +150,29 @@ func (l *Log) addLocked(source string, text []byte) {
 	}
 	now := time.Now()
 	stamp := now.UTC().Format(timeLayout)
+	lines, head := bytes.Count(text, []byte("\n")), stamp+" "+source+" "
+	if len(text) > 0 && text[len(text)-1] != '\n' {
+		lines++
+	}
+	size := len(text) + lines*len(head)
+	if source != Platform && !l.budget.AllowN(now, size) { // before any work on each line, which no limit of the tenant's bounds
+		l.dropped += lines
+		return
+	}
 	var out []byte
 	if l.dropped > 0 {
 		out = fmt.Appendf(out, "%s %s %d lines were dropped: too much output, or no room on the disk\n", stamp, Platform, l.dropped)
 	}
-	lines, head := 0, stamp+" "+source+" "
-	out = slices.Grow(out, len(text)+bytes.Count(text, []byte("\n"))*len(head))
+	out = slices.Grow(out, size)
 	for line := range bytes.Lines(text) {
 		out = append(append(append(out, head...), bytes.TrimRight(line, "\r\n")...), '\n')
-		lines++
 	}
-	isAllowed := source == Platform || l.budget.AllowN(now, len(out))
-	if isAllowed && l.store.Copy != nil {
+	if l.store.Copy != nil {
 		for line := range bytes.Lines(text) {
 			l.store.Copy(l.id, Line{now, source, string(bytes.TrimRight(line, "\r\n"))})
 		}
 	}
-	if !isAllowed || l.write(out) != nil {
+	if l.write(out) != nil {
 		l.dropped += lines
 		return
 	}

@@ -1,12 +1,14 @@
 package applog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -149,4 +151,19 @@ func TestALongLineIsSplitBetweenItsLetters(t *testing.T) {
 		}
 		require.Equal(t, line, joined)
 	}
+}
+
+func TestDroppedOutputIsOnlyCounted(t *testing.T) {
+	log := NewStore(t.TempDir()).Open("shop.1")
+	defer log.Close()
+	log.budget = rate.NewLimiter(0, 0)
+	text := append(bytes.Repeat([]byte("y\n"), 999), 'y')
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 1000 {
+		log.Add("web", text)
+	}
+	runtime.ReadMemStats(&after)
+	require.Equal(t, 1000*1000, log.dropped)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1000*len(text)), "no line was stamped")
 }

@@ -11,4 +11,4 @@ Status: fixed. Rank C.
 **Cost.** A program that prints faster waits in its writes. It then uses so little processor time that it was at first taken for idle, and a tester's job was frozen half done. A pipe that holds its writer back now counts as work.
 And a writer that was held back was always inside a large write, where it cannot be saved, so the limit is lifted for a freeze.
 
-**Tests.** `TestAFloodOfOutputHoldsItsWriterBack`, `TestOutputIsNotHeldBackDuringAFreeze` and `TestAProgramThatItsOutputHoldsBackIsNotIdle`.
+**Later.** The limit [killed Node apps](held-back-logger-dies.md), and was replaced. That entry has the tests.
