@@ -14,8 +14,8 @@ const (
 	wakeSyncs = 3
 	// usualWakeCost is what a restore asks of the disk: its working set, and a hundred small reads.
 	usualWakeCost = 4<<20 + 100*requestOverheadBytes
-	// usualWakeCPU is what it asks of the processors.
-	usualWakeCPU = 100 * time.Millisecond
+	// usualWakeCPU is what it asks of the processors, and usualBootCPU what a boot asks besides.
+	usualWakeCPU, usualBootCPU = 100 * time.Millisecond, 400 * time.Millisecond
 	// backlogWeight is above 1 because a wake's faults come one at a time, and each waits behind the others'
 	// reads. It also slows those others, and the standby's disk is probably idle.
 	backlogWeight = 3
@@ -35,6 +35,19 @@ func (s *Scheduler) DiskIsFull() bool {
 	return s != nil && (s.isShortOf(statefile.FreeBytes) || s.isShortOf(statefile.InodeRoom))
 }
 
+// WakeQueue returns how long a restore that began now would wait for its turn alone.
+func (s *Scheduler) WakeQueue() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return s.jobs[WorkingSet].expectedWait()
+}
+
+// BootWait returns how much longer than a wake a boot would wait for the processors. It is one thread's work, so their number does not help.
+func (s *Scheduler) BootWait() time.Duration {
+	return seconds(s.Shortage() * usualBootCPU.Seconds())
+}
+
 // WakeDelay returns how long a restore that began now would wait for its turn, the processors and the disk.
 func (s *Scheduler) WakeDelay() time.Duration {
 	delay, _ := s.WakeDelays()
@@ -50,7 +63,7 @@ func (s *Scheduler) WakeDelays() (delay, stolen time.Duration) {
 		return never, 0
 	}
 	stolen = seconds(s.stealNow() * stolenWakeDelay.Seconds())
-	delay, d := s.jobs[WorkingSet].expectedWait()+s.DiskDelay(), s.disk
+	delay, d := s.WakeQueue()+s.DiskDelay(), s.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()

@@ -35,7 +35,11 @@ func (m *Manager) offerWake(ctx context.Context, ask Ask, epoch uint64, here fun
 	}
 	current := m.notesOn(ask.ID).offer
 	if current == nil {
-		current = &offer{within: here().ToBeat()}
+		signs := here()
+		if !m.Keeper.HasCopied(ask.ID) { // so it is a takeover
+			signs.Delay += m.Pace.BootWait()
+		}
+		current = &offer{within: signs.ToBeat()}
 	}
 	if current.within == 0 {
 		return reply{}, errNoOffer

@@ -161,7 +161,11 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 	if !request.IsOffer() {
 		return m.serveHere(ctx, request.Ask, request.Epoch)
 	}
-	if !m.Active(request.Ask.ID) && m.Pace.WakeDelay() > request.Within {
+	delay := m.Pace.WakeDelay()
+	if !request.NeedImages(m.self) {
+		delay += m.Pace.BootWait()
+	}
+	if !m.Active(request.Ask.ID) && delay > request.Within {
 		return reply{}, errDeclined
 	}
 	request.Ask.isOffer = true

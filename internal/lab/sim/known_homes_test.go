@@ -39,15 +39,16 @@ func TestAStackWhoseHomesDiskHasFailedIsBootedAhead(t *testing.T) {
 		return boots
 	}
 	require.Equal(t, 1, bootsAfter(func(l *lifeCycleRun) { sim.Kill(l.Node(1)) }))
-	boots := bootsAfter(func(l *lifeCycleRun) { l.Node(1).SlowSyncs(10 * time.Minute) })
-	known.Bug(t, "failed-home-is-not-booted-ahead", func(t known.T) { assert.Equal(t, 1, boots) })
+	require.Equal(t, 1, bootsAfter(func(l *lifeCycleRun) { l.Node(1).SlowSyncs(10 * time.Minute) }))
 }
 
 func TestATakeoverAvoidsAStarvedReplica(t *testing.T) {
-	takerBeside := func(starved peer.ID) (taker peer.ID) {
+	takerBeside := func(starved ...peer.ID) (taker peer.ID) {
 		asleepOnNode1(t, func(l *lifeCycleRun) {
 			l.whileAwakeOn(1, func() { sim.Kill(l.Node(1)) })
-			l.starved[starved].Store(true)
+			for _, node := range starved {
+				l.starved[node].Store(true)
+			}
 			entry := l.Node(3).Process()
 			answer, err := managerOf(entry).Locate(entry.Ctx, stack.Ask{ID: stackID, Wake: app.Cache})
 			if taker = answer.Node; err != nil {
@@ -57,8 +58,8 @@ func TestATakeoverAvoidsAStarvedReplica(t *testing.T) {
 		return taker
 	}
 	require.EqualValues(t, 2, takerBeside(3))
-	taker := takerBeside(2)
-	known.Bug(t, "takeover-on-a-swamped-machine", func(t known.T) { assert.EqualValues(t, 3, taker) })
+	require.EqualValues(t, 3, takerBeside(2))
+	require.EqualValues(t, 2, takerBeside(2, 3))
 }
 
 func TestADrainThatMeetsASleepAndAMoveHoldsRequestsBriefly(t *testing.T) {

@@ -123,11 +123,16 @@ func (b *Booter) try(ctx context.Context, id app.ID, n *need) {
 	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
 	m.Pace.MakeWay(ctx, string(id))
-	if state, err := m.Peek(id); err != nil || state.Revision != n.revision || m.Active(id) || m.Pace.Shortfall() > 0 || ctx.Err() != nil {
+	state, err := m.Peek(id)
+	if err != nil || state.Revision != n.revision || m.Active(id) || m.Pace.Shortfall() > 0 || ctx.Err() != nil {
 		return // the next round looks again
 	}
 	v, err := m.Visit(ctx, id, purpose)
 	if err != nil {
+		// The others leave an open epoch to its owner, whose disk may have failed. Only a wake goes on to another replica.
+		if _, isElsewhere := errors.AsType[*stack.Elsewhere](err); !isElsewhere && state.Open && state.Owner == m.Peers.Self() {
+			_, _ = m.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(purpose)})
+		}
 		n.due = time.Now().Add(retryPause)
 		return
 	}

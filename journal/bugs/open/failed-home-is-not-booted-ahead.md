@@ -1,6 +1,6 @@
 # An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** [a tester of maintenance](../../runs/testers-of-maintenance.md), a model.
 
@@ -8,4 +8,6 @@ Status: open. Rank C.
 
 **Cause.** `wouldBoot` leaves an open epoch to its owner while that node is up and votes. The owner's own try fails on its disk.
 
-**Test.** `TestAStackWhoseHomesDiskHasFailedIsBootedAhead` is expected to fail. It simulates a disk that hangs. `TestAHomeThatACheckpointFillsIsLeft` has the set-up, and sends the request.
+**Fix.** An owner whose try fails then asks for a wake, as a visitor would, and that search goes on to the other replicas. The app sleeps there when it is idle.
+
+**Test.** `TestAStackWhoseHomesDiskHasFailedIsBootedAhead` simulates a disk that hangs.
