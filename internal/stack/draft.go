@@ -34,6 +34,7 @@ func (s *session) draft(ctx context.Context, d life.Draft) {
 	}
 	resident := instance.ResidentBytes()
 	defer s.awaitTurnToLeave(ctx, resident, patienceForTurn(resident, d.Within))()
+	s.awaitRoomToWake(ctx, time.Until(end)-d.Within/2) // the other half is for those who still wait
 	if !hasRoomForDrafts(instance, m.ownDiskFree()) {
 		return
 	}

@@ -151,6 +151,7 @@ func New(opts Options) *Manager {
 	peer.Handle(m.Peers, closingCall, m.serveClosing)
 	peer.Handle(m.Peers, expectCall, m.serveExpect)
 	peer.Handle(m.Peers, diskDelayCall, m.serveDiskDelay)
+	peer.Handle(m.Peers, wakeQueueCall, m.serveWakeQueue)
 	peer.Handle(m.Peers, revisionCall, m.serveRevision)
 	peer.Handle(m.Peers, knownRevisionCall, m.serveKnownRevision)
 	peer.Handle(m.Peers, volumeBlockCall, m.serveVolumeBlock)

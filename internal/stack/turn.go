@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewell/internal/peer"
 	"tidewell/internal/stack/life"
+	"tidewell/internal/wait"
 )
 
 const (
@@ -17,7 +19,11 @@ const (
 	leavingPerCore, leastLeaving, mostLeaving, smallStackBytes = 2, 4, 32, leavingBytes / 8
 	// A turn is not kept for slow requests beyond turnForDoor, nor for a slow standby beyond turnForCopy.
 	turnForDoor, turnForCopy = time.Second, 2 * time.Second
+	// A turn waits up to turnForQueue for the next home's wakes to queue for less than shortQueue.
+	turnForQueue, shortQueue = 2 * time.Second, 200 * time.Millisecond
 )
+
+const wakeQueueCall = "stack.wake-queue"
 
 func leavingAtOnce() int64 {
 	return int64(min(max(leavingPerCore*runtime.NumCPU(), leastLeaving), mostLeaving))
@@ -61,4 +67,24 @@ func (s *session) awaitTurnToLeave(attempt context.Context, bytes int64, patienc
 			}
 		})
 	}
+}
+
+// awaitRoomToWake keeps the door open while the next home is behind with its wakes. Stacks that left faster than they wake there would be refused.
+func (s *session) awaitRoomToWake(ctx context.Context, patience time.Duration) {
+	m := s.manager
+	homes := m.Keeper.DraftTakers(s.ID, s.State(), func(peer.ID) bool { return true })
+	if len(homes) == 0 || !s.view().Leaves {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(patience, turnForQueue))
+	defer cancel()
+	for ok := patience > 0; ok; ok = wait.For(ctx, compareEvery) {
+		if queue, err := peer.Call[time.Duration](ctx, m.Peers, homes[0], wakeQueueCall, struct{}{}); err != nil || queue < shortQueue {
+			return
+		}
+	}
+}
+
+func (m *Manager) serveWakeQueue(context.Context, peer.ID, struct{}) (time.Duration, error) {
+	return m.Pace.WakeQueue(), nil
 }
