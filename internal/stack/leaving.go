@@ -12,6 +12,7 @@ import (
 	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/life"
+	"tidewell/internal/wait"
 )
 
 const handsOverCall = "stack.hands-over"
@@ -44,6 +45,34 @@ func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.
 		context.AfterFunc(ctx, func() { order.resident.tell(life.DrainEnded{Order: order.id}) })
 	}
 	return err
+}
+
+// GiveWay is HandOver for a node that keeps its replica. The stack may run here again once it has had another home.
+func (m *Manager) GiveWay(ctx context.Context, id app.ID, to peer.ID) error {
+	return m.giveWay(ctx, id, to, life.Order{Force: life.Insist, Draft: true})
+}
+
+func (m *Manager) giveWay(ctx context.Context, id app.ID, to peer.ID, how life.Order) error {
+	members, err := m.Groups.Members(directory.GroupID(id))
+	if err != nil {
+		return err
+	}
+	how.Members = members.Index
+	order, err := m.keepAway(ctx, id, to, how)
+	if err != nil {
+		return err
+	}
+	m.background.Go(func() {
+		ctx, cancel := context.WithTimeout(m.ctx, life.LeaveWithin)
+		defer cancel()
+		for wait.For(ctx, compareEvery) {
+			if state, err := m.Peek(id); err == nil && state.Owner != m.self {
+				break
+			}
+		}
+		order.resident.tell(life.Recalled{Order: order.id})
+	})
+	return nil
 }
 
 // keepAway returns once the stack sleeps and the node has its images. The order, which it closes, then keeps the stack from starting here.

@@ -51,12 +51,8 @@ func (m *Manager) HasRefusedWrite(id app.ID, since time.Time) bool {
 	return s != nil && s.HasRefusedWrite(since)
 }
 
-// HandOverFromShortDisk is HandOver, but fails with ENOSPC at the first save that does not fit. Unless stop is nil the parts end cleanly, so only the cache's keys must fit.
+// HandOverFromShortDisk is GiveWay, but fails with ENOSPC at the first save that does not fit. Unless stop is nil the parts end cleanly, so only the cache's keys must fit.
 func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID, stop *host.RoomStop) error {
-	members, err := m.Groups.Members(directory.GroupID(id))
-	if err != nil {
-		return err
-	}
 	if s := m.session(id); s != nil && stop != nil {
 		defer func() {
 			if lost := s.LostKeys(); lost != nil {
@@ -64,7 +60,7 @@ func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.
 			}
 		}()
 	}
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Members: members.Index, Stop: stop != nil, ForRoom: stop, UnlessFull: true})
+	return m.giveWay(ctx, id, to, life.Order{Force: life.Insist, Stop: stop != nil, ForRoom: stop, UnlessFull: true})
 }
 
 // RoomierHome returns a replica with room, if this node is the stack's home, is short and is outvoted. Else it returns zero.

@@ -3,12 +3,18 @@ package sim_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tidewell/internal/app"
+	"tidewell/internal/lab/sim"
+	"tidewell/internal/pace"
+	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/verb"
 	"tidewell/internal/wait"
@@ -195,4 +201,58 @@ func TestAnOldVersionAndSlowRequestsLeaveAStopTimeToSave(t *testing.T) {
 			l.wake(2, 0, "image")
 		})
 	}
+}
+
+func TestAStackKeepsItsDoorOpenWhileTheNextHomesWakesQueue(t *testing.T) {
+	leavesAfter := func(queuesFor time.Duration) (took time.Duration) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			l.wake(1, 1, "image")
+			for _, node := range []peer.ID{2, 3} {
+				p := l.Node(node).Process()
+				ctx, cancel := context.WithCancel(p.Ctx)
+				defer cancel()
+				time.AfterFunc(queuesFor, cancel)
+				for i := range 20 * max(2, runtime.NumCPU()) {
+					go func() {
+						if release, err := managerOf(p).Pace.Admit(ctx, pace.WorkingSet, fmt.Sprint(i)); err == nil {
+							<-ctx.Done()
+							release()
+						}
+					}()
+				}
+			}
+			l.Sleep(time.Millisecond)
+			home, began := l.Node(1).Process(), time.Now()
+			go managerOf(home).Vacate(home.Ctx)
+			for managerOf(home).Active(stackID) {
+				l.Sleep(time.Millisecond)
+			}
+			took = time.Since(began)
+		})
+		return took
+	}
+	require.Less(t, leavesAfter(0), 100*time.Millisecond)
+	require.InDelta(t, 1, leavesAfter(time.Second).Seconds(), 0.2)
+	require.InDelta(t, 2, leavesAfter(time.Minute).Seconds(), 0.2, "a node that stays busy does not hold it for long")
+}
+
+func TestANodeThatHasGivenWayTakesTheStackAgainOnceItHasHadAnotherHome(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		for node := peer.ID(1); node < 3; node++ {
+			p := l.Node(node).Process()
+			if err := managerOf(p).HandOverFromShortDisk(p.Ctx, stackID, node+1, nil); err != nil {
+				l.Failf("hand over: %v", err)
+			}
+			if l.Sleep(time.Second); managerOf(p).TakesCopies(stackID) {
+				l.Failf("it may come back to node %d at once", node)
+			}
+			l.wake(node+1, node+1, "image")
+		}
+		l.Sleep(time.Second)
+		sim.Kill(l.Node(3))
+		if began := time.Now(); l.askUntilServed(1) == "nothing" || time.Since(began) > 10*time.Second {
+			l.Failf("the takeover took %v", time.Since(began))
+		}
+	})
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/cluster/directory"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 	"tidewell/internal/stack/home"
@@ -77,7 +76,7 @@ func (m *Mover) move(ctx context.Context, id app.ID, to peer.ID) error {
 	defer cancel()
 	wasAskedFor := !m.stacks.Part(id, app.Web).Asked.IsZero()
 	if err := verb.Move(ctx, m.stacks, id, to); errors.Is(err, stack.ErrSleepCancelled) {
-		return m.shutOut(ctx, id, to)
+		return m.stacks.GiveWay(ctx, id, to) // its requests leave no gap for a move, and start it there themselves
 	} else if err != nil || !wasAskedFor {
 		return err
 	}
@@ -88,13 +87,4 @@ func (m *Mover) move(ctx context.Context, id app.ID, to peer.ID) error {
 // wakeWorkers follows a move. A failure is the new home's.
 func (m *Mover) wakeWorkers(ctx context.Context, id app.ID) {
 	_, _ = m.stacks.Locate(ctx, stack.Ask{ID: id, Wake: app.Web, Cause: string(stack.ToMove)})
-}
-
-// shutOut is for a stack whose requests leave no gap for a move. They then start it elsewhere themselves.
-func (m *Mover) shutOut(ctx context.Context, id app.ID, to peer.ID) error {
-	members, err := m.stacks.Groups.Members(directory.GroupID(id))
-	if err != nil {
-		return err
-	}
-	return m.stacks.HandOver(ctx, id, to, members.Index)
 }

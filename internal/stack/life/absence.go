@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// leaveWithin is how long a stack that was handed over stays away after its drain, should its replica not go after all.
-	leaveWithin = 2 * time.Minute
+	// LeaveWithin is how long a stack that was handed over stays away after its drain, should its replica not go after all.
+	LeaveWithin = 2 * time.Minute
 	// StayAwayTime is how long the next request has to find another home for one that was given up.
 	StayAwayTime = 30 * time.Second
 )
@@ -92,7 +92,7 @@ func (l *Life) callOff(id OrderID) {
 
 func (l *Life) drainEnded(id OrderID) {
 	if l.absence.handOver.order == id {
-		l.absence.handOver.until = l.now.Add(leaveWithin)
+		l.absence.handOver.until = l.now.Add(LeaveWithin)
 	}
 }
 

@@ -240,7 +240,7 @@ func TestADrain(t *testing.T) {
 	s.on(Copied{Order: 9}, "order 9 is done")
 	s.after(time.Hour, "")
 	s.on(DrainEnded{Order: 9}, "")
-	s.after(leaveWithin-1, "")
+	s.after(LeaveWithin-1, "")
 	s.on(Arrived{Visit: 6, MayClaim: true}, "6 is refused")
 	s.after(1, "")
 	require.True(t, s.IsBlank())
