@@ -43,7 +43,7 @@ func (h *Host) majorForNew(ctx context.Context, id app.ID) int {
 // keeping says where a program's files are kept. A container image brings its own.
 func (h *Host) keeping(p program) capture.Keeping {
 	if p.imageRoot != "" {
-		return capture.Keeping{}
+		return capture.Keeping{OwnRoot: true}
 	}
 	return capture.Keeping{Store: h.kept}
 }

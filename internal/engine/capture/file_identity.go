@@ -47,7 +47,7 @@ func (k Keeping) digestOfSystemFile(ctx context.Context) fdstate.Digester {
 
 // isLargeReleaseFile reports whether a wake may know a file by its size and time, where those are unchanged.
 func (k Keeping) isLargeReleaseFile(path string, sizeBytes int64) bool {
-	return k.Store != nil && !k.covers(path) && sizeBytes > fdstate.MaxSmallBytes
+	return (k.OwnRoot || k.Store != nil && !k.covers(path)) && sizeBytes > fdstate.MaxSmallBytes
 }
 
 func (k Keeping) needsNoReading(f mappedFile, opened *unix.Stat_t) bool {

@@ -20,5 +20,7 @@ func TestOnlyALargeUnchangedFileOfAReleaseIsMappedUnread(t *testing.T) {
 	require.False(t, unread(node, "/app/model", large, 2))
 	require.False(t, unread(node, "/app/small", 1<<20, 1))
 	require.False(t, unread(node, "/usr/model", large, 1))
+	require.True(t, unread(Keeping{OwnRoot: true}, "/usr/model", large, 1))
+	require.False(t, unread(Keeping{OwnRoot: true}, "/usr/model", large, 2))
 	require.False(t, unread(Keeping{}, "/app/model", large, 1))
 }

@@ -17,6 +17,8 @@ type Keeping struct {
 	Modules Modules
 	// Fetch, if not nil, tries to put in the store those that a restore needs and does not find there.
 	Fetch func([]kept.File)
+	// OwnRoot says that the tree sees a container image, and none of the system's files.
+	OwnRoot bool
 }
 
 // Modules keeps the loadable parts of a program.
