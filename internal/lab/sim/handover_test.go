@@ -102,7 +102,7 @@ func TestARequestThatAFailedHandOverHeldWakesTheStackAtHome(t *testing.T) {
 			}
 			home := l.Node(1).Process()
 			go func() { _ = managerOf(home).HandOver(home.Ctx, stackID, 3, 1) }()
-			l.Sleep(time.Millisecond)
+			l.Sleep(20 * time.Millisecond) // the door has shut, and the copy has yet to fail
 			l.wake(via+1, 1, "image")
 		})
 	}
