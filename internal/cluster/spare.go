@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 )
@@ -34,6 +36,19 @@ func (c *Cluster) Obstacles(ctx context.Context, leaving []peer.ID) []string {
 	}
 	_ = checks.Wait()
 	return slices.DeleteFunc(found, func(why string) bool { return why == "" })
+}
+
+// Partners returns the other nodes that the groups held here count on.
+func (c *Cluster) Partners() []peer.ID {
+	partners := map[peer.ID]bool{}
+	for _, id := range c.Groups.List() {
+		members, _ := c.Groups.Members(id) // one that cannot be read is an obstacle
+		for _, node := range seats.Holders(members) {
+			partners[node] = true
+		}
+	}
+	delete(partners, c.Peers.Self())
+	return slices.Sorted(maps.Keys(partners))
 }
 
 func (c *Cluster) canSpare(ctx context.Context, id group.ID, leaving []peer.ID) error {

@@ -114,7 +114,7 @@ func (a *appPart) admitWorkers() {
 // noteCrash follows an end of the app that nothing has asked for. The caller holds mu.
 func (a *appPart) noteCrash(fate string) {
 	status := &a.status
-	status.Failure = "the app has ended: " + fate
+	status.Failure, status.Crashed = "the app has ended: "+fate, [2]time.Time{time.Now(), status.Crashed[0]}
 	a.revive(status.Ready)
 }
 

@@ -105,7 +105,7 @@ func (p *part) launch() {
 	ahead := p.ahead
 	p.begin(s)
 	p.ahead, p.last, p.heldKeys = nil, nil, nil
-	p.status = PartStatus{Note: s.note, Failure: p.status.Failure, Asked: time.Now()}
+	p.status = PartStatus{Note: s.note, Failure: p.status.Failure, Crashed: p.status.Crashed, Asked: time.Now()}
 	in.spawn(func() {
 		defer close(s.done)
 		defer cancel(nil)

@@ -122,6 +122,8 @@ type PartStatus struct {
 	Note string `json:"note,omitempty"`
 	// Failure says why the part could not start, or how the app ended unasked. It lasts until the part is up again.
 	Failure string `json:"-"`
+	// Crashed has the last two times in this instance that the app ended unasked, the later first.
+	Crashed [2]time.Time `json:"-"`
 	// Relieved says that it came up while its predecessor served, so that no request has waited for it.
 	Relieved bool `json:"-"`
 	// Asked and Ready bound the wait for the part's latest start.

@@ -87,6 +87,24 @@ func TestARollOfRebootsKeepsEveryCacheAndGoesOnWhereItStopped(t *testing.T) {
 	require.Equal(t, counters{1, 2, 2}, got)
 }
 
+func TestACheckupNamesAnAppThatKeepsCrashingWhileItIsWell(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	n, api := c.Nodes[0], c.API(c.Nodes[0])
+	const server = `require("http").createServer((q, r) => q.url == "/crash" ? process.exit(1) : r.end()).listen(process.env.PORT)`
+	c.Deploy("flaky", harness.Folder(t, map[string]string{"Procfile": "web: node s.js", "s.js": server}))
+	listed, err := api.Nodes(c.Context(), client.NodeQuery{})
+	require.NoError(t, err)
+	for _, unsteady := range [][]string{nil, {"flaky"}} {
+		c.Get(n, "flaky", "/crash")
+		c.Eventually("it is up again", func() bool { return c.Get(n, "flaky", "/").Status == http.StatusOK })
+		now, err := api.BriefCheckup(c.Context(), []string{listed[0].ID})
+		require.NoError(t, err)
+		require.Equal(t, unsteady, now.Nodes[0].Unsteady)
+		require.Empty(t, now.Nodes[0].Failing)
+	}
+}
+
 func TestTwoRollsChangeTheClusterKeyUnderARunningApp(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})

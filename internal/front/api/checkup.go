@@ -25,8 +25,9 @@ import (
 const (
 	vitalsCall, checkupCall = "api.vitals", "api.checkup"
 
-	vitalsTimeout, checkupTimeout = 2 * time.Second, time.Minute
-	nodeCallsAtOnce               = 128
+	vitalsTimeout, checkupTimeout, briefTimeout = 2 * time.Second, time.Minute, 10 * time.Second
+	unsteadyFor                                 = 5 * time.Minute
+	nodeCallsAtOnce                             = 128
 )
 
 // thisRun names the process.
@@ -82,12 +83,20 @@ func (a *API) addVitals(ctx context.Context, nodes []client.Node) {
 
 func (a *API) serveCheckup(ctx context.Context, _ peer.ID, leaving []peer.ID) (client.NodeCheckup, error) {
 	c := client.NodeCheckup{Run: thisRun, Boot: kernelSays("random/boot_id") + " " + kernelSays("osrelease"), Platform: platform.Here()}
-	if obstacles := a.Cluster.Obstacles(ctx, leaving); len(obstacles) > 0 {
-		c.Obstacles, c.Obstacle = len(obstacles), obstacles[0]
+	if len(leaving) > 0 { // else it is a brief one
+		if obstacles := a.Cluster.Obstacles(ctx, leaving); len(obstacles) > 0 {
+			c.Obstacles, c.Obstacle = len(obstacles), obstacles[0]
+		}
+		for _, id := range a.Cluster.Partners() {
+			c.Partners = append(c.Partners, id.String())
+		}
 	}
 	for _, id := range a.Stacks.Held() {
+		c.Apps++
 		if status, err := a.Stacks.Summary(id); err == nil && status.State == app.Failing {
 			c.Failing = append(c.Failing, id.Name())
+		} else if time.Since(status.Parts[app.Web].Crashed[1]) < unsteadyFor {
+			c.Unsteady = append(c.Unsteady, id.Name())
 		}
 	}
 	c.AfterReboot, c.Stopping = a.Cluster.StartedAfterReboot(), a.orders.stopping.Load()
@@ -102,19 +111,23 @@ func (a *API) checkup(w http.ResponseWriter, r *http.Request) error {
 	ids := make([]peer.ID, len(texts))
 	for i, text := range texts {
 		ids[i], _ = peer.ParseID(text)
-		if len(a.Cluster.Members.Named(text)) == 0 || ids[i].String() != text || slices.Contains(ids[:i], ids[i]) {
+		if _, known := a.Cluster.Members.Get(ids[i]); !known || ids[i].String() != text || slices.Contains(ids[:i], ids[i]) {
 			return failure(http.StatusBadRequest, "%q is no node's ID, or is given twice: `tidewell nodes --json` lists them", text)
 		}
+	}
+	leaving, timeout := ids, checkupTimeout
+	if r.URL.Query().Get("brief") == "true" {
+		leaving, timeout = nil, briefTimeout
 	}
 	all := client.Checkup{Nodes: make([]client.NodeCheckup, len(ids)), Down: []string{}}
 	var calls errgroup.Group
 	calls.SetLimit(nodeCallsAtOnce)
 	for i, id := range ids {
 		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(r.Context(), checkupTimeout)
+			ctx, cancel := context.WithTimeout(r.Context(), timeout)
 			defer cancel()
 			var err error
-			if all.Nodes[i], err = peer.Call[client.NodeCheckup](ctx, a.peers, id, checkupCall, ids); err != nil {
+			if all.Nodes[i], err = peer.Call[client.NodeCheckup](ctx, a.peers, id, checkupCall, leaving); err != nil {
 				all.Nodes[i] = client.NodeCheckup{Silence: err.Error(), Replaced: errors.Is(err, peer.ErrOtherNode)}
 			}
 			return nil

@@ -52,11 +52,22 @@ type NodeCheckup struct {
 	// Obstacles counts the apps and shards that need it or lack a copy, and Obstacle describes one.
 	Obstacles int    `json:"obstacles"`
 	Obstacle  string `json:"obstacle,omitempty"`
+	// Partners has the IDs of the nodes that share an app or a shard with it.
+	Partners []string `json:"partners,omitempty"`
+	// Apps counts those that have a replica on it.
+	Apps int `json:"apps,omitempty"`
 	// Failing names the failing apps that have a replica on it.
 	Failing []string `json:"failing,omitempty"`
+	// Unsteady names those that are well now, but have crashed twice on it in the last five minutes.
+	Unsteady []string `json:"unsteady,omitempty"`
 }
 
 // Checkup takes the nodes' IDs. It changes nothing, and wakes no app.
 func (c *Client) Checkup(ctx context.Context, ids []string) (Checkup, error) {
 	return call[Checkup](ctx, c, http.MethodPost, "/checkup", ids)
+}
+
+// BriefCheckup leaves out the obstacles and partners, for which each node has to ask many others.
+func (c *Client) BriefCheckup(ctx context.Context, ids []string) (Checkup, error) {
+	return call[Checkup](ctx, c, http.MethodPost, "/checkup?brief=true", ids)
 }

@@ -52,7 +52,7 @@ const paging, window = "prefix after limit ", "since until "
 var calls = map[string]call{
 	"read-metrics":        {summary: "This node's metrics, for Prometheus.", answer: metrics},
 	"list-nodes":          {summary: "List the nodes.", query: paging + "state zone vitals", answer: client.Page[client.Node]{}},
-	"check-up":            {summary: "Say whether the nodes with these IDs could be stopped now.", body: []string{}, answer: client.Checkup{}},
+	"check-up":            {summary: "Say whether the nodes with these IDs could be stopped now.", query: "brief", body: []string{}, answer: client.Checkup{}},
 	"drain":               {summary: "Move everything off a node.", answer: events},
 	"undo-drain":          {summary: "Let a drained node take replicas again.", answer: done{}},
 	"prepare-reboot":      {summary: "Save a node's apps so that they keep their caches through a reboot.", query: "stop", answer: events},
@@ -152,6 +152,7 @@ var parameters = map[string]parameter{
 	"partial":    {about: "Do with the shards that answer, and name the rest in lacks.", jsonType: "boolean"},
 	"state":      {about: "Only those in this state."},
 	"zone":       {about: "Only those in this zone."},
+	"brief":      {about: "Leave out the obstacles and partners, for which each node has to ask others.", jsonType: "boolean"},
 	"vitals":     {about: "Also ask each node for its version, disk and memory.", jsonType: "boolean"},
 	"since":      {about: "The start, such as 2027-01-31T12:00:00Z."},
 	"until":      {about: "The end, which is left out."},

@@ -14,12 +14,14 @@ import (
 
 	"tidewell/internal/format"
 	"tidewell/internal/front/client"
+	"tidewell/internal/wait"
 )
 
 // Cluster is a *client.Client.
 type Cluster interface {
 	Nodes(context.Context, client.NodeQuery) ([]client.Node, error)
 	Checkup(ctx context.Context, ids []string) (client.Checkup, error)
+	BriefCheckup(ctx context.Context, ids []string) (client.Checkup, error)
 	PrepareReboot(ctx context.Context, node string, out io.Writer) error
 	UndoPrepareReboot(ctx context.Context, node string) error
 }
@@ -42,50 +44,94 @@ type Roll struct {
 	Restart func(context.Context, client.Node) error
 	Out     io.Writer
 
-	done []client.Node
+	done  []client.Node
+	total int
 	// baseline is the cluster as this run first saw it. What was amiss then is no harm of its own.
-	baseline *sight
+	baseline   *sight
+	lesserHarm error            // as of the last look
+	advancedAt time.Time        // when the last turn ended well
+	putOff     map[string]delay // by ID
+	unprepared map[string]bool
 }
 
-// Run goes on until each node has had its turn, or something has come to harm.
+// delay is the last time that a node was found to be needed.
+type delay struct {
+	at  time.Time
+	why string
+}
+
+// Run goes on until each node has had its turn, something has come to harm, or no node can be spared for Timeout.
 func (r *Roll) Run(ctx context.Context) error {
 	if err := r.checkCluster(ctx); err != nil {
 		return err
 	}
+	r.advancedAt, r.putOff, r.unprepared = time.Now(), map[string]delay{}, map[string]bool{}
 	for first := true; ; first = false {
-		// Each turn lists them anew, as nodes may join and return.
-		nodes, err := r.Cluster.Nodes(ctx, client.NodeQuery{Paging: client.Paging{Prefix: r.Prefix}, Zone: r.Zone})
-		if err != nil {
+		due, down, err := r.list(ctx)
+		if err != nil && (first || isRefusal(err) || ctx.Err() != nil || time.Since(r.advancedAt) > r.Timeout) {
 			return err
-		} else if len(nodes) == 0 {
-			return errors.New("no node has that zone and prefix: `tidewell nodes` lists them")
-		}
-		var due, down []client.Node
-		r.done = nil
-		for _, n := range nodes {
-			switch {
-			case r.Progress.has(n.ID):
-				r.done = append(r.done, n)
-			case n.State == "down":
-				down = append(down, n)
-			default:
-				due = append(due, n)
-			}
+		} else if err != nil { // as in a look
+			wait.For(ctx, pollGap)
+			continue
 		}
 		if first && len(r.done) > 0 {
-			fmt.Fprintf(r.Out, "going on: this command has already restarted %d of %d nodes; --afresh begins again\n", len(r.done), len(nodes))
+			fmt.Fprintf(r.Out, "going on: this command has already restarted %d of %d nodes; --afresh begins again\n", len(r.done), r.total)
 		}
-		if len(due) == 0 && len(down) > 0 {
-			return fmt.Errorf("left out, as they are down: %s. Start or `remove` them, and run this again", names(down))
-		} else if len(due) == 0 {
-			return r.Progress.finish()
+		if len(due) == 0 {
+			return r.finish(down)
 		}
 		t := r.nextTurn(due)
-		t.label = fmt.Sprintf("[%d/%d] %s", len(r.done)+len(t.nodes), len(nodes), t.label)
-		if err := t.take(ctx); err != nil {
+		if last := r.putOff[due[0].ID]; last.at.Sub(r.advancedAt) >= r.Timeout { // and all others were tried since
+			err = errors.Join(fmt.Errorf("it was not touched, as after %v, %s", r.Timeout, last.why), r.lesserHarm)
+		} else {
+			err = t.take(ctx)
+		}
+		if err != nil {
 			return fmt.Errorf("stopped at %s: %w\nRun the same command again to go on from there", t.label, cmp.Or(context.Cause(ctx), err))
 		}
 	}
+}
+
+// list is for each turn, as nodes may join and return. Of those that are due, the ones that were put off come last.
+func (r *Roll) list(ctx context.Context) (due, down []client.Node, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	nodes, err := r.Cluster.Nodes(ctx, client.NodeQuery{Paging: client.Paging{Prefix: r.Prefix}, Zone: r.Zone})
+	if err != nil {
+		return nil, nil, err
+	} else if len(nodes) == 0 {
+		return nil, nil, errors.New("no node has that zone and prefix: `tidewell nodes` lists them")
+	}
+	r.done, r.total = nil, len(nodes)
+	for _, n := range nodes {
+		switch {
+		case r.Progress.has(n.ID):
+			r.done = append(r.done, n)
+		case n.State == "down":
+			down = append(down, n)
+		case !r.unprepared[n.ID]:
+			due = append(due, n)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b client.Node) int { return r.putOff[a.ID].at.Compare(r.putOff[b.ID].at) })
+	return due, down, nil
+}
+
+// finish succeeds only if nothing is left for the operator to look at.
+func (r *Roll) finish(down []client.Node) (left error) {
+	if len(down) > 0 {
+		left = fmt.Errorf("left out, as they are down: %s. Start or `remove` them, and run this again", names(down))
+	}
+	if len(r.unprepared) > 0 {
+		left = errors.Join(left, fmt.Errorf("%d nodes were left out, as prepare-reboot failed for them: run this again", len(r.unprepared)))
+	}
+	if r.lesserHarm != nil {
+		left = errors.Join(left, fmt.Errorf("no turn is left, but %w\nThose are no more than a cluster of this size has without a roll. Check them, and run this again to end it", r.lesserHarm))
+	}
+	if left != nil {
+		return left
+	}
+	return r.Progress.finish()
 }
 
 func (r *Roll) checkCluster(ctx context.Context) error {
@@ -115,15 +161,15 @@ func (r *Roll) checkCluster(ctx context.Context) error {
 
 func (r *Roll) reboots() bool { return r.Reboot || r.Progress.has(sawReboot) }
 
+// nextTurn goes by zones only while those pass. Two nodes of one may each be spare alone.
 func (r *Roll) nextTurn(due []client.Node) *turn {
 	first := due[0]
-	t := &turn{Roll: r, reboots: r.reboots()}
-	t.nodes = slices.DeleteFunc(due, func(n client.Node) bool {
-		return n.ID != first.ID && (!r.Zones || n.Zone != first.Zone) && (!t.reboots || n.Machine != first.Machine)
-	})
-	if t.label = names(t.nodes); r.Zones {
+	t, byZone := &turn{Roll: r, reboots: r.reboots()}, r.Zones && !r.putOff[first.ID].at.After(r.advancedAt)
+	t.nodes = slices.DeleteFunc(slices.Clone(due), func(n client.Node) bool { return !t.together(first, n) && (!byZone || n.Zone != first.Zone) })
+	if t.label = names(t.nodes); byZone {
 		t.label = fmt.Sprintf("zone %q", first.Zone)
 	}
+	t.label = fmt.Sprintf("[%d/%d] %s", len(r.done)+len(t.nodes), r.total, t.label)
 	return t
 }
 

@@ -87,6 +87,10 @@ func (f *fleet) Checkup(_ context.Context, ids []string) (c client.Checkup, _ er
 	return c, nil
 }
 
+func (f *fleet) BriefCheckup(ctx context.Context, ids []string) (client.Checkup, error) {
+	return f.Checkup(ctx, ids)
+}
+
 func (f *fleet) PrepareReboot(_ context.Context, id string, _ io.Writer) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -185,7 +189,7 @@ func TestARollStopsAtHarmAndGoesOnFromThere(t *testing.T) {
 func TestANodeThatIsNeededIsNotTouched(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		f.members[1].next.Obstacles = 1
-		f.requireRoll(Plan{}, "n0", "not touched")
+		f.requireRoll(Plan{}, "n0 n2 n3 n4 n5", "n1: it was not touched")
 	})
 }
 
@@ -224,6 +228,14 @@ func TestAppsThatFailOnANodeOfAnEarlierTurnStopTheRoll(t *testing.T) {
 	}
 }
 
+func TestAnAppThatKeptCrashingBeforeTheRollDoesNotStopIt(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.members[3].next.Unsteady = []string{"flaky"}
+		f.command = func(m *member) error { m.next.Failing, m.next.Unsteady = []string{"flaky"}, nil; return nil }
+		f.requireRoll(Plan{}, all, "")
+	})
+}
+
 func TestARestartIsNotTakenForTheReboot(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		f.requireRoll(Plan{Reboot: true}, "+n0 n0 -n0", "has not rebooted n0")
@@ -244,7 +256,8 @@ func TestANodeThatIsStoppingIsNeitherBackNorAStandIn(t *testing.T) {
 func TestARollLooksAgainAfterItHasPreparedAReboot(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		f.preparing = func() { f.members[0].next.Obstacles = 1 }
-		f.requireRoll(Plan{Reboot: true}, "+n0 -n0", "not touched")
+		f.command = f.reboot
+		f.requireRoll(Plan{Reboot: true}, "+n0 -n0 +n1 n1 +n2 n2 +n3 n3 +n4 n4 +n5 n5", "n0: it was not touched")
 	})
 }
 
