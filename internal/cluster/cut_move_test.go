@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -9,15 +10,24 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/format"
 	"tidewell/internal/peer"
 )
 
 func TestAMoveIsLeftToItsMoverUntilThatRestarts(t *testing.T) {
+	t.Parallel()
+	for _, level := range []format.Level{format.Seven, format.Current} { // with four voters, and with a learner
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { leaveMoveToItsMover(t, level) })
+	}
+}
+
+func leaveMoveToItsMover(t *testing.T, level format.Level) {
 	nodes := newNodes(t, 4)
 	nodes[1].cfg.Machine = nodes[0].cfg.Machine
 	var mover atomic.Pointer[node]
 	var handOvers atomic.Int64
 	for _, n := range nodes {
+		n.cfg.Level = level
 		n.cfg.Hooks.Movable = func(app.ID) bool { return false }
 		n.cfg.Hooks.Use = func(app.ID) repair.Use {
 			if n == mover.Load() {
@@ -25,11 +35,11 @@ func TestAMoveIsLeftToItsMoverUntilThatRestarts(t *testing.T) {
 			}
 			return repair.RunsHere
 		}
-		n.cfg.Hooks.BeforeLeave = func(ctx context.Context, _ app.ID, _ peer.ID, _ uint64) error {
+		n.cfg.Hooks.Leave = func(ctx context.Context, _ app.ID, _ peer.ID, _ uint64, swap func() error) error {
 			if handOvers.Add(1) == 1 {
 				<-ctx.Done()
 			}
-			return ctx.Err()
+			return swap()
 		}
 	}
 	start(nodes...)

@@ -157,7 +157,7 @@ func TestACopyThatALostNodeHadBegunIsDroppedAtOnce(t *testing.T) {
 func TestOfDrainsThatStartTogetherOnlyThoseWithRoomGoOn(t *testing.T) {
 	nodes := newNodes(t, 4)
 	for _, n := range nodes {
-		n.cfg.Hooks.BeforeLeave = func(context.Context, app.ID, peer.ID, uint64) error { return errors.New("it stays") }
+		n.cfg.Hooks.Leave = func(context.Context, app.ID, peer.ID, uint64, func() error) error { return errors.New("it stays") }
 	}
 	start(nodes...)
 	requireOnly(nodes, deployOn("shop", nodes[1:]...))

@@ -10,6 +10,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/format"
 	"tidewell/internal/peer"
 )
 
@@ -17,7 +18,7 @@ import (
 func keepInUse(nodes []*node) {
 	for i, n := range nodes {
 		n.cfg.Hooks.Movable = func(app.ID) bool { return i == 0 }
-		n.cfg.Hooks.BeforeLeave = func(context.Context, app.ID, peer.ID, uint64) error { return repair.ErrInUse }
+		n.cfg.Hooks.Leave = func(context.Context, app.ID, peer.ID, uint64, func() error) error { return repair.ErrInUse }
 	}
 }
 
@@ -30,7 +31,7 @@ func awaitThreeVotersAgain(t *testing.T, n *node, id app.ID, within time.Duratio
 
 func TestAMoveThatGivesWayLeavesNoFourVotersOfWhichTwoShareAMachine(t *testing.T) {
 	nodes := newNodes(t, 4)
-	nodes[1].cfg.Machine = nodes[0].cfg.Machine
+	nodes[1].cfg.Machine, nodes[2].cfg.Level = nodes[0].cfg.Machine, format.Seven
 	keepInUse(nodes)
 	start(nodes...)
 	shop := deployOn("shop", nodes[:3]...)

@@ -69,11 +69,11 @@ func TestLostNodesAreReplacedOneAfterAnother(t *testing.T) {
 func TestDrainHandsOverEveryStack(t *testing.T) {
 	nodes := newNodes(t, 4)
 	var attempts sync.Map
-	nodes[0].cfg.Hooks.BeforeLeave = func(_ context.Context, id app.ID, successor peer.ID, _ uint64) error {
+	nodes[0].cfg.Hooks.Leave = func(_ context.Context, id app.ID, successor peer.ID, _ uint64, swap func() error) error {
 		if _, again := attempts.LoadOrStore(id, successor); !again {
 			return errors.New("the first attempt fails")
 		}
-		return nil
+		return swap()
 	}
 	nodes[1].cfg.Hooks.Movable = func(app.ID) bool { return false }
 	nodes[0].cfg.Hooks.Movable, nodes[2].cfg.Hooks = nodes[1].cfg.Hooks.Movable, nodes[1].cfg.Hooks
@@ -98,7 +98,7 @@ func TestDrainHandsOverEveryStack(t *testing.T) {
 // A poll that a partition has held up arrives like this one, after the undrain.
 func TestAnUndrainOutlastsTheDrainsPolls(t *testing.T) {
 	nodes := newNodes(t, 4)
-	nodes[0].cfg.Hooks.BeforeLeave = func(context.Context, app.ID, peer.ID, uint64) error { return errors.New("it stays") }
+	nodes[0].cfg.Hooks.Leave = func(context.Context, app.ID, peer.ID, uint64, func() error) error { return errors.New("it stays") }
 	start(nodes...)
 	deployOn("shop", nodes[:3]...)
 	eventually(t, func(c *assert.CollectT) { require.Equal(c, 4, nodes[0].Members.Count()) })

@@ -11,16 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/format"
 	"tidewell/internal/peer"
 )
 
-// The first drain stands still with four voters, so the second node takes itself for the surplus.
+// Beside an earlier release the first drain stands still with four voters, so the second node takes itself for the surplus.
 func TestASecondDrainHandsOverToANodeThatStays(t *testing.T) {
 	nodes := newNodes(t, 5)
 	asked := make(chan [2]peer.ID, 1000)
 	for _, n := range nodes {
+		n.cfg.Level = format.Seven
 		n.cfg.Hooks.Movable = func(app.ID) bool { return false }
-		n.cfg.Hooks.BeforeLeave = func(_ context.Context, _ app.ID, successor peer.ID, _ uint64) error {
+		n.cfg.Hooks.Leave = func(_ context.Context, _ app.ID, successor peer.ID, _ uint64, _ func() error) error {
 			asked <- [2]peer.ID{n.id(), successor}
 			return errors.New("it stays")
 		}

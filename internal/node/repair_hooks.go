@@ -69,21 +69,20 @@ func (n *node) weigh(id app.ID) (w placement.Weight) {
 	return w
 }
 
-// handOver is repair.Hooks.BeforeLeave. Only a drain is worth disturbing a stack for.
-func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error {
+// handOver is repair.Hooks.Leave. Only a drain is worth disturbing a stack for.
+func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64, swap func() error) error {
 	if err := wait.On(ctx, n.wired); err != nil {
 		return err
 	}
-	handOver := n.stacks.HandOverIfAsleep
-	if n.cluster.Members.Self().Draining {
-		handOver = n.stacks.HandOver
-	}
-	err := handOver(ctx, id, successor, membersIndex)
+	err := n.stacks.Cede(ctx, id, stack.Succession{To: successor, Members: membersIndex, IfAsleep: !n.cluster.Members.Self().Draining, Swap: func() error {
+		n.stacks.SettleBeforeLeaving(ctx, id)
+		if err := n.bequeathLogs(ctx, id, successor); err != nil {
+			return err
+		}
+		return swap()
+	}})
 	if errors.Is(err, stack.ErrInUse) {
 		return repair.ErrInUse
-	} else if err == nil {
-		n.stacks.SettleBeforeLeaving(ctx, id)
-		err = n.bequeathLogs(ctx, id, successor)
 	}
 	return err
 }

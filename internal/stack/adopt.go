@@ -32,7 +32,7 @@ func (m *Manager) MoveTo(ctx context.Context, id app.ID, to peer.ID) error {
 	if err != nil {
 		return err
 	}
-	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, To: to, Members: members.Index})
+	order, err := m.keepAway(ctx, id, to, life.Order{Force: life.Hold, Draft: true, To: to, Members: members.Index}, nil)
 	if errors.Is(err, life.ErrGuests) {
 		return fmt.Errorf("%w: %w", ErrSleepCancelled, err)
 	} else if err != nil {

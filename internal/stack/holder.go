@@ -100,7 +100,7 @@ func (m *Manager) offerToHolders(ctx context.Context, ask Ask, state ledger.Stat
 		return reply{}, errDeclined
 	}
 	others := slices.DeleteFunc(m.otherReplicas(ask.ID), func(node peer.ID) bool { return node == state.Owner })
-	return m.askRounds(ctx, relay{Ask: ask, Epoch: state.Epoch}, state, home.Holders(others))
+	return m.askRounds(ctx, relay{Ask: ask, Epoch: state.Epoch}, state, home.Holders(append(others, m.successors(ask.ID)...)))
 }
 
 // declineWithoutImages fails if this node owns a sleeping stack whose images only another replica has,

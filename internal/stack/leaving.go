@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
@@ -20,27 +21,35 @@ const handsOverCall = "stack.hands-over"
 // ErrInUse means that a stack was not handed over because it is awake here.
 var ErrInUse = life.ErrInUse
 
-// HandOver prepares for the loss of this node's replica, from among the members of that index: it puts
-// the stack to sleep if it is awake here, and copies the images that are here to the given node.
+// HandOver puts the stack to sleep if it is awake here, and copies the images that are here to the given node, among the members of that index.
 // The stack then stays away until ctx ends, and for two minutes more. If it fails, the stack may run here again.
 func (m *Manager) HandOver(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	return m.handOver(ctx, id, to, life.Order{Force: life.Insist, Draft: true, Members: membersIndex})
+	return m.Cede(ctx, id, Succession{To: to, Members: membersIndex})
 }
 
-// HandOverIfAsleep is HandOver for a move that can wait. It ends nothing, and fails with ErrInUse.
-// The stack may wake here until the images are copied, so no request is held for that.
-func (m *Manager) HandOverIfAsleep(ctx context.Context, id app.ID, to peer.ID, membersIndex uint64) error {
-	if m.Active(id) {
-		return ErrInUse
-	}
-	if err := cmp.Or(m.Keeper.AwaitUpkeep(ctx, id), m.passImagesOn(ctx, id, to)); err != nil && !m.Active(id) {
-		return err
-	}
-	return m.handOver(ctx, id, to, life.Order{Force: life.IfAsleep, Members: membersIndex})
+// Succession says who takes over from this node's replica.
+type Succession struct {
+	To      peer.ID
+	Members uint64 // their index
+	// IfAsleep is for a move that can wait. It ends nothing, and fails with ErrInUse.
+	// The stack may wake here until the images are copied, so no request is held for that.
+	IfAsleep bool
+	// Swap, if set, follows the copy, and gives To this node's vote. Requests that no other voter could wake from images are held until then.
+	Swap func() error
 }
 
-func (m *Manager) handOver(ctx context.Context, id app.ID, to peer.ID, how life.Order) error {
-	order, err := m.keepAway(ctx, id, to, how)
+// Cede is HandOver before the loss of this node's replica.
+func (m *Manager) Cede(ctx context.Context, id app.ID, s Succession) error {
+	how := life.Order{Force: life.Insist, Draft: true, Members: s.Members}
+	if s.IfAsleep {
+		if m.Active(id) {
+			return ErrInUse
+		} else if err := cmp.Or(m.Keeper.AwaitUpkeep(ctx, id), m.passImagesOn(ctx, id, s.To)); err != nil && !m.Active(id) {
+			return err
+		}
+		how = life.Order{Force: life.IfAsleep, Members: s.Members}
+	}
+	order, err := m.keepAway(ctx, id, s.To, how, s.Swap)
 	if err == nil {
 		context.AfterFunc(ctx, func() { order.resident.tell(life.DrainEnded{Order: order.id}) })
 	}
@@ -58,7 +67,7 @@ func (m *Manager) giveWay(ctx context.Context, id app.ID, to peer.ID, how life.O
 		return err
 	}
 	how.Members = members.Index
-	order, err := m.keepAway(ctx, id, to, how)
+	order, err := m.keepAway(ctx, id, to, how, nil)
 	if err != nil {
 		return err
 	}
@@ -75,8 +84,9 @@ func (m *Manager) giveWay(ctx context.Context, id app.ID, to peer.ID, how life.O
 	return nil
 }
 
-// keepAway returns once the stack sleeps and the node has its images. The order, which it closes, then keeps the stack from starting here.
-func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.Order) (placedOrder, error) {
+// keepAway returns once the stack sleeps, the node has its images and swap, if set, has followed.
+// The order, which it closes, then keeps the stack from starting here.
+func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.Order, swap func() error) (placedOrder, error) {
 	how.HandOver = true
 	relax, wasAwake := func() {}, m.Active(id)
 	if how.Force != life.IfAsleep && wasAwake {
@@ -96,6 +106,14 @@ func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.
 	if relax(); err == nil && !justCopied {
 		err = m.passImagesOn(ctx, id, to)
 	}
+	if err == nil && swap != nil {
+		if m.phase(id) != life.Copying {
+			err = life.ErrTakenBack
+		} else if err = swap(); err == nil {
+			r.tell(life.Copied{Order: order.id})
+			return order, nil // the order may have gone with the replica
+		}
+	}
 	r.tell(life.Copied{Order: order.id, Err: err})
 	return order, order.await(ctx)
 }
@@ -111,6 +129,23 @@ func (m *Manager) passImagesOn(ctx context.Context, id app.ID, to peer.ID) error
 		return nil
 	}
 	return err
+}
+
+// successors returns the learners that may be taking the place of a voter, and so may have the images.
+func (m *Manager) successors(id app.ID) []peer.ID {
+	return slices.DeleteFunc(slices.Clone(m.Learners(id)), func(node peer.ID) bool { return node == m.self || m.isListedDown(node) })
+}
+
+// awaitVote is for a successor that is offered a wake. The others may hear of the swap before it does.
+func (m *Manager) awaitVote(ctx context.Context, id app.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, home.PatienceAsleep)
+	defer cancel()
+	for slices.Contains(m.Learners(id), m.self) {
+		if !wait.For(ctx, 2*time.Millisecond) {
+			return false
+		}
+	}
+	return true
 }
 
 // TakesCopies reports whether the stack's images would be of use here: it does not run here, and may.

@@ -39,7 +39,7 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 	var tried home.Tried
 	var refusal error
 	for {
-		facts.Replicas = m.Replicas(ask.ID) // anew each time: a save may hold the ask while a replica joins, and gets the images
+		facts.Replicas, facts.Successors = m.Replicas(ask.ID), m.successors(ask.ID) // anew each time: a save may hold the ask while a replica joins, and gets the images
 		move := home.Next(facts, tried)
 		switch move.Step {
 		case home.Refuse:

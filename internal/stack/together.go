@@ -67,6 +67,11 @@ func (m *Manager) isStopping(ctx context.Context, node peer.ID) bool {
 	return is
 }
 
+// IsClosing asks a node whether it has begun to stop.
+func (m *Manager) IsClosing(ctx context.Context, node peer.ID) (bool, error) {
+	return m.askOfStop(ctx, node, closingCall)
+}
+
 func (m *Manager) askOfStop(ctx context.Context, node peer.ID, call string) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, stoppingPatience)
 	defer cancel()

@@ -148,10 +148,10 @@ func TestAStandbyGetsTheFilesThatItNeverHad(t *testing.T) {
 	requireVisit(t, c, "hello", "image", counters{2, 2, 2})
 }
 
-// A request reaches the successor of a drained home after the images, and before the files that they map.
+// A request reaches the standby after the images, and before the files that they map.
 func TestAWakeFetchesTheFilesThatItsNodeLacks(t *testing.T) {
 	t.Parallel()
-	c := startUpdatableWith(t, harness.Options{Faults: true, Nodes: 4})
+	c := startUpdatableWith(t, harness.Options{Faults: true})
 	programs, err := service.Programs{}.Find()
 	require.NoError(t, err)
 	server, home := filepath.Join(programs.PostgresBin, "postgres"), c.Nodes[0]
@@ -161,25 +161,17 @@ func TestAWakeFetchesTheFilesThatItsNodeLacks(t *testing.T) {
 	}
 	c.Deploy("hello", harness.NodeApp(t, nil), "--node", home.Name)
 	requireVisit(t, c, "hello", "", counters{1, 1, 1})
-	c.Sleep("hello")
 
-	status := c.Status("hello")
-	successor := c.Nodes[slices.IndexFunc(c.Nodes, func(n *dev.Node) bool { return !slices.Contains(status.Replicas, n.Name) })]
-	imagesArrived := c.Arm(successor, "standby.files", "wait")
-	drain := c.Command("drain", home.Name)
-	require.NoError(t, drain.Start())
-	imagesArrived.Await()
-	for _, n := range c.Others(home) {
-		if n != successor { // or the standby might wake it
-			require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, "images", string(status.ID))))
-		}
-	}
+	others := c.Others(home)
+	imagesArrived := []*harness.Trap{c.Arm(others[0], "standby.files", "wait"), c.Arm(others[1], "standby.files", "wait")}
+	c.Sleep("hello")
+	c.Eventually("a standby has the images", func() bool { return slices.ContainsFunc(imagesArrived, (*harness.Trap).Fired) })
+	standby := others[slices.IndexFunc(imagesArrived, (*harness.Trap).Fired)]
+	require.NoError(t, os.RemoveAll(filepath.Join(home.Dir, "images", string(c.Status("hello").ID))), "or the home would wake it")
 	requireVisit(t, c, "hello", "image", counters{2, 2, 2})
-	require.Equal(t, successor.Name, c.Owner("hello").Name)
+	require.Equal(t, standby.Name, c.Owner("hello").Name)
 	require.EqualValues(t, "image", c.Status("hello").Details[app.DB].Origin)
 	require.Equal(t, "42", c.SQL("hello", callsAModule))
-	imagesArrived.Release()
-	require.NoError(t, drain.Wait())
 }
 
 func TestAStackBootsIfNoReplicaHasItsFiles(t *testing.T) {

@@ -31,6 +31,10 @@ type changeRequest struct {
 	Group  group.ID  `cbor:"1,keyasint"`
 	Voters []peer.ID `cbor:"2,keyasint"` // the condition
 	Change change    `cbor:"3,keyasint"`
+	// Index, if set, is part of the condition.
+	Index uint64 `cbor:"4,keyasint,omitempty"`
+	// OnlyTrains leaves Change.Fresh a learner that has caught up.
+	OnlyTrains bool `cbor:"5,keyasint,omitempty"`
 }
 
 // isSecondHalf reports whether the node that is to be demoted has lost its vote already.
@@ -55,6 +59,12 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 	}
 	if j.outlive {
 		return r.outlive(ctx, id)
+	}
+	if j.leave {
+		defer r.noteLeaving(id)()
+	}
+	if j.upsetsMove() && r.anotherLeaves(ctx, id, members) {
+		return errMayBeMoving
 	}
 	if fresh, known := r.Members.Get(j.Fresh); known && !j.anyFit && !slices.Contains(members.Voters, j.Fresh) {
 		// A volume that cannot be read here must not keep another replica's from being copied.
@@ -82,10 +92,10 @@ func (r *Repairer) run(ctx context.Context, id group.ID, j job) (err error) {
 		r.Reserve.Spend()
 		if members, err = r.leave(ctx, id, members, j.Fresh); errors.Is(err, ErrInUse) && j.instead != 0 {
 			j.why, j.change = "leave a stack where it is in use", change{Old: j.instead}
-			members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, j.change})
+			members, err = r.changeAtLeader(ctx, changeRequest{Group: id, Voters: members.Voters, Change: j.change})
 		}
 	case j.change != change{}:
-		members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, j.change})
+		members, err = r.changeAtLeader(ctx, changeRequest{Group: id, Voters: members.Voters, Change: j.change})
 	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -138,26 +148,6 @@ func (r *Repairer) nameOf(id peer.ID) string {
 	return r.Members.Name(id)
 }
 
-// leave adds the successor before it drops this node, so that the stack and its
-// images can be handed to a node that already votes.
-func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members, successor peer.ID) (_ group.Members, err error) {
-	if !slices.Contains(members.Voters, successor) {
-		if members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, change{Fresh: successor}}); err != nil {
-			return members, err
-		}
-	}
-	failpoint.Hit("repair.promoted")
-	if stack, _ := directory.StackOf(id); r.BeforeLeave != nil {
-		if err := r.BeforeLeave(ctx, stack, successor, members.Index); err != nil {
-			return members, fmt.Errorf("hand over stack: %w", err)
-		}
-	}
-	if err := r.supply(ctx, id, successor); err != nil { // a deploy may have come between
-		return members, err
-	}
-	return r.changeAtLeader(ctx, changeRequest{id, members.Voters, change{Old: r.self}})
-}
-
 func (r *Repairer) supply(ctx context.Context, id group.ID, to peer.ID) error {
 	stack, isStack := directory.StackOf(id)
 	if !isStack || to == 0 || to == r.self || r.Supply == nil {
@@ -208,7 +198,7 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	if err := g.Lead(leadCtx); err != nil {
 		return group.Members{}, fmt.Errorf("lead group: %w", err)
 	}
-	if !slices.Equal(g.Members().Voters, req.Voters) {
+	if now := g.Members(); !slices.Equal(now.Voters, req.Voters) || req.Index != 0 && now.Index != req.Index {
 		return group.Members{}, errOutdated
 	}
 	ctx, stop := r.whileAnswering(ctx, req.Change.Fresh)
@@ -219,6 +209,10 @@ func (r *Repairer) serveChange(ctx context.Context, _ peer.ID, req changeRequest
 	}
 	if req.isSecondHalf() && slices.Contains(g.Members().Learners, req.Change.Old) {
 		return g.Members(), nil // the first try has got there after all
+	}
+	if req.OnlyTrains {
+		err := g.Train(ctx, req.Change.Fresh)
+		return g.Members(), err
 	}
 	if err := g.Replace(ctx, req.Change.Old, req.Change.Fresh); err != nil {
 		return group.Members{}, fmt.Errorf("replace member: %w", err)

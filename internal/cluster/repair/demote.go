@@ -2,7 +2,9 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +30,8 @@ const (
 	stopDemotionTicks = 12
 	// stopDemotionTries allows for the hand-overs of the same stop, which move the lead.
 	stopDemotionTries = 6
+	// verdictTicks is time for a node that has just died to be listed as down for stopDemotionTicks.
+	verdictTicks = 30
 	// demotionTimeout gives up on a pair that does not commit.
 	demotionTimeout = 10 * time.Second
 )
@@ -72,6 +76,49 @@ func (r *Repairer) DemoteBeforeStop(ctx context.Context) {
 			r.Logger.Warn("after a reboot, some replicas here may wait for a node that is down", "error", err)
 		}
 	}
+}
+
+// DemoteBeforeReboot is DemoteBeforeStop for a node that knows of its reboot. It first waits until the voters
+// that are silent have answered, or have been away for long enough. isStopping fails for a node that is silent.
+func (r *Repairer) DemoteBeforeReboot(ctx context.Context, isStopping func(context.Context, peer.ID) (bool, error)) {
+	patience := r.ticks(verdictTicks)
+	if end, has := ctx.Deadline(); has {
+		patience = min(patience, time.Until(end)/2)
+	}
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for r.awaitsVerdict(waiting, isStopping) && wait.For(waiting, r.Tick/2) {
+	}
+	r.DemoteBeforeStop(ctx)
+}
+
+// awaitsVerdict reports whether some group has one voter that has only just gone silent, and one that stays.
+func (r *Repairer) awaitsVerdict(ctx context.Context, isStopping func(context.Context, peer.ID) (bool, error)) bool {
+	pairs, nodes := map[[2]peer.ID]bool{}, map[peer.ID]bool{}
+	for _, id := range r.Groups.List() {
+		members, _ := r.Groups.Members(id) // one that cannot be read has no voters
+		if others := slices.DeleteFunc(slices.Clone(members.Voters), func(id peer.ID) bool { return id == r.self }); len(others) == 2 && len(members.Voters) == 3 {
+			pairs[[2]peer.ID(others)], nodes[others[0]], nodes[others[1]] = true, true, true
+		}
+	}
+	var mu sync.Mutex
+	stays, hasJustGone := map[peer.ID]bool{}, map[peer.ID]bool{}
+	_ = askEach(ctx, slices.Collect(maps.Keys(nodes)), func(ctx context.Context, id peer.ID) error {
+		if n := r.Seats(id); n.Removed || n.AwayFor >= r.ticks(stopDemotionTicks) {
+			return nil
+		}
+		stops, err := isStopping(ctx, id)
+		mu.Lock()
+		defer mu.Unlock()
+		stays[id], hasJustGone[id] = err == nil && !stops, err != nil
+		return nil
+	})
+	for pair := range pairs {
+		if stays[pair[0]] && hasJustGone[pair[1]] || stays[pair[1]] && hasJustGone[pair[0]] {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Repairer) demoteNow(ctx context.Context, id group.ID) error {

@@ -30,10 +30,10 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		return job{why: why, change: change{Old: s.self, Fresh: successor}, leave: true, instead: instead}
 	}
 	if v.count() > placement.Copies && v.healthy() {
-		if v.isLopsided() || !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks) {
+		if v.isLopsided() || s.hasLastedTooLong(n) {
 			instead = v.surplus(s.self).ID
 		}
-		if successor := s.successorAmong(id, members); successor != 0 {
+		if successor := s.successorIn(id, members.Voters); successor != 0 {
 			return leave("finish a move", successor), 0
 		}
 		if v.surplus(0).ID != s.self {
@@ -48,6 +48,9 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		others := without(v.kept, s.self)
 		staying := max(slices.IndexFunc(others, func(n member.Node) bool { return !n.Draining }), 0)
 		return leave("drop a surplus copy", others[staying].ID), waitTicks
+	}
+	if j := s.planResuming(id, n, members, v); j.why != "" {
+		return j, 0
 	}
 	if successor := s.roomierPlace(id, n, members, v); successor != 0 {
 		return leave("leave a short disk", successor), shortTicks
@@ -69,6 +72,10 @@ func (s *survey) planLeaving(id group.ID, n *note, members group.Members, v vote
 		return s.planSeparating(stack, v, leave("separate failure domains", successor.ID))
 	}
 	return job{}, 0
+}
+
+func (s *survey) hasLastedTooLong(n *note) bool {
+	return !n.amissSince.IsZero() && time.Since(n.amissSince) >= s.ticks(surplusTicks)
 }
 
 // betterButAway returns a node that would share fewer failure domains than the successor, and has only just gone:

@@ -18,9 +18,9 @@ type moversQuery struct {
 	Index uint64   `cbor:"2,keyasint"` // of the members that are meant
 }
 
-// successorAmong returns the voter that this node is moving its replica to, or zero. A restart forgets it.
-func (r *Repairer) successorAmong(id group.ID, members group.Members) peer.ID {
-	if successor, ok := r.successors.Load(id); ok && slices.Contains(members.Voters, successor.(peer.ID)) {
+// successorIn returns the one of the nodes that this one is moving its replica to, or zero. A restart forgets it.
+func (r *Repairer) successorIn(id group.ID, nodes []peer.ID) peer.ID {
+	if successor, ok := r.successors.Load(id); ok && slices.Contains(nodes, successor.(peer.ID)) {
 		return successor.(peer.ID)
 	}
 	return 0
@@ -39,5 +39,5 @@ func (r *Repairer) confirmNoMover(ctx context.Context, id group.ID, members grou
 
 func (r *Repairer) serveNotMoving(_ context.Context, _ peer.ID, query moversQuery) (bool, error) {
 	members, err := r.Groups.Members(query.Group)
-	return err == nil && members.Index == query.Index && r.successorAmong(query.Group, members) == 0, err
+	return err == nil && members.Index == query.Index && r.successorIn(query.Group, members.Voters) == 0, err
 }

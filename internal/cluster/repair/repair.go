@@ -56,7 +56,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// ErrInUse is how BeforeLeave puts off a move that is not for a drain. If the stack stays in use, another replica goes instead.
+// ErrInUse is how Leave puts off a move that is not for a drain. If the stack stays in use, another replica goes instead.
 var ErrInUse = errors.New("the stack is in use on this node")
 
 // Use orders replicas by what it costs to move them.
@@ -89,10 +89,9 @@ type Hooks struct {
 	// Supply has a node store what a replica needs besides its log and its machine. It is called
 	// before that node votes, and again before this one leaves. After an error no member is dropped.
 	Supply func(ctx context.Context, id app.ID, to peer.ID) error
-	// BeforeLeave is called on a live node before its replica is dropped, once
-	// successor is a voter, among the members of that index. It hands over the stack and
-	// its images. After an error the replica stays, and the call is repeated later.
-	BeforeLeave func(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64) error
+	// Leave is called on a live node once successor has caught up, among the members of that index. It hands over the stack and
+	// its images, and then calls swap, which gives successor this node's vote. After an error the replica stays, and the call is repeated later.
+	Leave func(ctx context.Context, id app.ID, successor peer.ID, membersIndex uint64, swap func() error) error
 }
 
 // Pacing, in jobs at once on one node and in ticks.
@@ -131,6 +130,7 @@ type Repairer struct {
 	board      forkBoard
 	risks      atomic.Pointer[Risks]
 	pleas      sync.Map // group.ID to plea
+	leaving    sync.Map // group.ID, while this node is at work on leaving it
 	successors sync.Map // group.ID to peer.ID, for this node's own moves in progress
 
 	// The rest belongs to the loop.
@@ -215,6 +215,7 @@ func Start(opts Options) *Repairer {
 	peer.Handle(opts.Members.Peers, outgrownCall, r.serveOutgrown)
 	peer.Handle(opts.Members.Peers, concedeCall, r.serveConcede)
 	peer.Handle(opts.Members.Peers, notMovingCall, r.serveNotMoving)
+	peer.Handle(opts.Members.Peers, leavesCall, r.serveLeaves)
 	r.serveOffers()
 	r.startForks()
 	opts.Members.OnChange(r.Nudge)
@@ -345,7 +346,7 @@ func (r *Repairer) finish(o outcome) {
 	r.noteRefusal(n, o)
 	n.notBefore = time.Now().Add(rand.N(r.ticks(min(1<<min(n.failures-1, 8), maxBackoffTicks))))
 	level := slog.LevelDebug // losing the lead to a wake is routine
-	if n.failures%5 == 3 && !errors.Is(o.err, ErrInUse) {
+	if n.failures%5 == 3 && !errors.Is(o.err, ErrInUse) && !errors.Is(o.err, errMayBeMoving) {
 		level = slog.LevelWarn
 	}
 	r.Logger.Log(r.ctx, level, "repair failed and will be tried again", "group", o.group, "why", o.job.why, "failures", n.failures, "error", o.err)

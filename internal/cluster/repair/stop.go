@@ -10,12 +10,11 @@ import (
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/placement"
-	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
 )
 
-// A move has four voters for a while, whose quorum is three. Two that stop together would take it with them,
+// Beside an earlier release a move has four voters for a while, whose quorum is three. Two that stop together would take it with them,
 // so a node that stops first leaves such a group. See journal/bugs/fixed/zone-stop-meets-move.md.
 
 const (
@@ -70,9 +69,9 @@ func (r *Repairer) leaveIfSurplus(ctx context.Context, id group.ID, try int) (er
 	} else if !slices.Contains(members.Voters, r.self) {
 		return nil
 	}
-	if successor, _ := r.successors.Load(id); slices.ContainsFunc(members.Learners, func(id peer.ID) bool { return id == successor }) {
+	if successor := r.successorIn(id, members.Learners); successor != 0 && !r.knowSwaps(members, successor) {
 		// Its promotion may be in the log. A change that changes nothing ends after that.
-		if members, err = r.changeAtLeader(ctx, changeRequest{id, members.Voters, change{Fresh: r.self}}); err != nil {
+		if members, err = r.changeAtLeader(ctx, changeRequest{Group: id, Voters: members.Voters, Change: change{Fresh: r.self}}); err != nil {
 			return err
 		}
 	}

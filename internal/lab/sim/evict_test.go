@@ -139,7 +139,9 @@ func TestAMoveThatCanWaitGivesWayToAStackThatWakesDuringItsCopy(t *testing.T) {
 		_, third := l.standbyAndThird()
 		l.images.slow = third
 		home, result := l.Node(1).Process(), make(chan error, 1)
-		go func() { result <- managerOf(home).HandOverIfAsleep(home.Ctx, stackID, third, 1) }()
+		go func() {
+			result <- managerOf(home).Cede(home.Ctx, stackID, stack.Succession{To: third, Members: 1, IfAsleep: true})
+		}()
 		l.Sleep(time.Second)
 		l.wake(2, 1, "image")
 		l.images.hasGuest.Store(true)
@@ -149,7 +151,7 @@ func TestAMoveThatCanWaitGivesWayToAStackThatWakesDuringItsCopy(t *testing.T) {
 		l.images.hasGuest.Store(false)
 		l.images.slow = 0
 		l.Sleep(time.Minute)
-		if err := managerOf(home).HandOverIfAsleep(home.Ctx, stackID, third, 1); err != nil {
+		if err := managerOf(home).Cede(home.Ctx, stackID, stack.Succession{To: third, Members: 1, IfAsleep: true}); err != nil {
 			l.Failf("hand over: %v", err)
 		}
 		l.wake(2, 0, "image")

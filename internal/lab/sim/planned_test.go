@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -269,12 +270,18 @@ func (l *plannedRun) drain(p caller) error {
 		successor = l.Nodes[at].ID
 	}
 	l.Notef("node %d is drained to %d", p.ID, successor)
-	members, err := l.changeAtLeader(ctx, p, members, 0, successor)
+	if !slices.Contains(members.Voters, successor) && p.Chance(0.7) {
+		return l.swap(ctx, p, members, successor)
+	}
+	var err error
+	if !slices.Contains(members.Voters, successor) {
+		members, err = l.changeAtLeader(ctx, p, members, func(ctx context.Context, g *group.Handle) error { return g.Replace(ctx, 0, successor) })
+	}
 	if err != nil {
 		return err
 	}
 	if m := managerOf(p.Process); p.Chance(0.2) {
-		err = m.HandOverIfAsleep(ctx, stackID, successor, members.Index)
+		err = m.Cede(ctx, stackID, stack.Succession{To: successor, Members: members.Index, IfAsleep: true})
 	} else {
 		evicted := l.evictions.begin(p.Process)
 		err = m.HandOver(ctx, stackID, successor, members.Index)
@@ -286,15 +293,37 @@ func (l *plannedRun) drain(p caller) error {
 	l.Notef("node %d has handed the stack over", p.ID)
 	go l.checkStaysAway(ctx, p.Process, members.Index)
 	wait.For(ctx, sim.Pick(p.Dice, []time.Duration{0, 0, time.Second, 10 * time.Second})) // for the log and the releases' files
-	_, err = l.changeAtLeader(ctx, p, members, p.ID, 0)
+	_, err = l.changeAtLeader(ctx, p, members, func(ctx context.Context, g *group.Handle) error { return g.Replace(ctx, p.ID, 0) })
 	return err
 }
 
-// changeAtLeader leaves the lead where it is, as an awake stack depends on it.
-func (l *plannedRun) changeAtLeader(ctx context.Context, p caller, from group.Members, old, fresh peer.ID) (to group.Members, err error) {
-	if slices.Contains(from.Voters, fresh) {
-		return from, nil
+// swap is a drain with no earlier release among the replicas.
+func (l *plannedRun) swap(ctx context.Context, p caller, members group.Members, successor peer.ID) error {
+	members, err := l.changeAtLeader(ctx, p, members, func(ctx context.Context, g *group.Handle) error { return g.Train(ctx, successor) })
+	if err != nil {
+		return err
 	}
+	ifAsleep, evicted := p.Chance(0.2), func() {}
+	if !ifAsleep {
+		evicted = sync.OnceFunc(l.evictions.begin(p.Process))
+	}
+	defer evicted()
+	return managerOf(p.Process).Cede(ctx, stackID, stack.Succession{To: successor, Members: members.Index, IfAsleep: ifAsleep, Swap: func() error {
+		evicted()
+		l.Notef("node %d has handed the stack over", p.ID)
+		wait.For(ctx, sim.Pick(p.Dice, []time.Duration{0, 0, time.Second, 10 * time.Second}))
+		_, err := l.changeAtLeader(ctx, p, members, func(ctx context.Context, g *group.Handle) error {
+			if g.Members().Index != members.Index {
+				return errors.New("the members have changed meanwhile")
+			}
+			return g.Replace(ctx, p.ID, successor)
+		})
+		return err
+	}})
+}
+
+// changeAtLeader leaves the lead where it is, as an awake stack depends on it.
+func (l *plannedRun) changeAtLeader(ctx context.Context, p caller, from group.Members, change func(context.Context, *group.Handle) error) (to group.Members, err error) {
 	var leader peer.ID
 	if err := l.withGroup(p, 5*time.Second, func(ctx context.Context, g *group.Handle) (err error) {
 		leader, err = g.FindLeader(ctx)
@@ -313,7 +342,7 @@ func (l *plannedRun) changeAtLeader(ctx context.Context, p caller, from group.Me
 		} else if !slices.Equal(g.Members().Voters, from.Voters) {
 			return errors.New("the members have changed meanwhile")
 		}
-		err := g.Replace(changing, old, fresh)
+		err := change(changing, g)
 		to = g.Members()
 		return err
 	})

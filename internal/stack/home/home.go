@@ -51,6 +51,8 @@ type Facts struct {
 	Want     Want
 	Self     peer.ID
 	Replicas []peer.ID
+	// Successors may have got the images from one of the replicas, and have its vote by now.
+	Successors []peer.ID
 	// Owner is 0 for a stack that has never run.
 	Owner peer.ID
 	// Hearsay says that this replica has not stored the owner's epoch, and so may have missed its joining too.
@@ -135,7 +137,7 @@ func Next(f Facts, tried Tried) Move {
 	case !tried.isPast(ServeHere) && wouldBoot && unwitnessed && (f.Want == Wake || f.Want == Enter && tried[AskLower] == Silent):
 		return Move{Step: AwaitQuorum}
 	case !tried.isPast(AskHolders) && wouldBoot && f.Sealed:
-		return Move{Step: AskHolders, Rounds: []Round{Holders(f.others())}}
+		return Move{Step: AskHolders, Rounds: []Round{f.holders(f.others())}}
 	case !tried.isPast(AskLower) && wouldBoot:
 		return Move{Step: AskLower, Rounds: []Round{inTurn(f.others(), Terms{Above: f.Self})}}
 	case !tried.isPast(ServeHere):
@@ -145,7 +147,7 @@ func Next(f Facts, tried Tried) Move {
 	case !tried.isPast(AskWitness) && unwitnessed && f.Want == Wake:
 		return Move{Step: AskWitness, Rounds: f.around(false, PatienceAsleep)}
 	case !tried.isPast(FallBackHolder) && f.Sealed:
-		return Move{Step: FallBackHolder, Rounds: []Round{Holders(f.fallBacks())}}
+		return Move{Step: FallBackHolder, Rounds: []Round{f.holders(f.fallBacks())}}
 	case !tried.isPast(FallBackAny):
 		return Move{Step: FallBackAny, Rounds: []Round{inTurn(f.fallBacks(), Terms{})}}
 	}
@@ -158,7 +160,7 @@ func (f Facts) amongHolders(tried Tried) Move {
 	case !tried.isPast(ServeHere) && f.HasImages:
 		return Move{Step: ServeHere}
 	case !tried.isPast(FallBackHolder) && tried[AskHolders] == 0:
-		return Move{Step: FallBackHolder, Rounds: []Round{Holders(f.others())}}
+		return Move{Step: FallBackHolder, Rounds: []Round{f.holders(f.others())}}
 	}
 	return Move{Step: Refuse}
 }
@@ -189,6 +191,8 @@ func (f Facts) around(awake bool, patience time.Duration) (rounds []Round) {
 func (f Facts) others() []peer.ID {
 	return slices.DeleteFunc(slices.Clone(f.Replicas), func(node peer.ID) bool { return node == f.Self || node == f.Owner })
 }
+
+func (f Facts) holders(voters []peer.ID) Round { return Holders(append(voters, f.Successors...)) }
 
 func (f Facts) fallBacks() []peer.ID {
 	if f.Ahead != 0 {

@@ -208,6 +208,15 @@ func (g *Handle) Enrol(ctx context.Context, learner peer.ID) error {
 // adds, and zero for fresh only removes. Call it on the leader; it can be repeated after a failure.
 // A failure may leave the learner, until a later Replace removes it.
 func (g *Handle) Replace(ctx context.Context, old, fresh peer.ID) error {
+	return g.change(ctx, fresh, func(c *core.Core) *core.Request { return c.Replace(old, fresh) })
+}
+
+// Train fills a node as a learner, so that a Replace with it takes only one joint change. Call it on the leader.
+func (g *Handle) Train(ctx context.Context, fresh peer.ID) error {
+	return g.change(ctx, fresh, func(c *core.Core) *core.Request { return c.Train(fresh) })
+}
+
+func (g *Handle) change(ctx context.Context, fresh peer.ID, begin func(*core.Core) *core.Request) error {
 	members := g.Members()
 	if registry := g.slot.host.opts.Registry; registry != nil && fresh != 0 && !slices.Contains(members.Voters, fresh) {
 		if err := registry.Expect(ctx, g.slot.id, members, fresh); err != nil {
@@ -218,7 +227,7 @@ func (g *Handle) Replace(ctx context.Context, old, fresh peer.ID) error {
 		if !slices.Equal(c.Status().Members.Voters, members.Voters) {
 			return core.Failed(errors.New("its voters have changed meanwhile"))
 		}
-		return c.Replace(old, fresh)
+		return begin(c)
 	}
 	if _, _, err := g.await(ctx, g.request(replace)); err != nil {
 		return fmt.Errorf("change members of group %s: %w", g.slot.id, err)

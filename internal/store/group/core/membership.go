@@ -15,17 +15,26 @@ import (
 // promoteLagBytes is how far behind a learner may be when it becomes a voter.
 const promoteLagBytes = 4 << 20
 
+// goal is how far a change takes its fresh member.
+type goal uint8
+
+const (
+	votes goal = iota
+	isListed
+	hasCaughtUp
+)
+
 // change is a Replace in progress.
 type change struct {
 	request    *Request
 	old, fresh peer.ID
-	onlyLearns bool   // fresh is not to vote
+	goal       goal
 	proposedAt uint64 // the index of its latest step
 	probedAt   uint64 // the index of the entry that a pair must store before it is left alone
 }
 
 func (ch *change) reached(m wal.Members) bool {
-	return !m.Joint() && !m.Has(ch.old) && (ch.fresh == 0 || m.Votes(ch.fresh) || ch.onlyLearns && m.Has(ch.fresh))
+	return !m.Joint() && !m.Has(ch.old) && (ch.fresh == 0 || m.Votes(ch.fresh) || ch.goal != votes && m.Has(ch.fresh))
 }
 
 // leavesPair reports whether a change takes the vote from one of three.
@@ -61,10 +70,15 @@ func (c *Core) Replace(old, fresh peer.ID) *Request {
 }
 
 // Enrol adds a learner, and waits for nothing from it.
-func (c *Core) Enrol(learner peer.ID) *Request {
+func (c *Core) Enrol(learner peer.ID) *Request { return c.addLearner(learner, isListed) }
+
+// Train does all of a Replace but its last step: the node becomes the only learner, and catches up.
+func (c *Core) Train(learner peer.ID) *Request { return c.addLearner(learner, hasCaughtUp) }
+
+func (c *Core) addLearner(learner peer.ID, g goal) *Request {
 	request := c.Replace(0, learner)
 	if c.reign != nil && c.reign.change != nil && c.reign.change.request == request {
-		c.reign.change.onlyLearns = true
+		c.reign.change.goal = g
 	}
 	return request
 }
@@ -83,11 +97,11 @@ func (c *Core) pursueChange() {
 	joins := ch.fresh != 0 && !members.Votes(ch.fresh)
 	var next raftpb.ConfChangeV2
 	switch {
-	case ch.reached(members):
+	case joins && ch.goal != isListed && stale >= 0:
+		next.Changes = append(next.Changes, step(raftpb.ConfChangeRemoveNode, members.Learners[stale]))
+	case ch.reached(members) && (ch.goal != hasCaughtUp || !joins || c.within(ch.fresh, promoteLagBytes)):
 		c.finishChange()
 		return
-	case joins && !ch.onlyLearns && stale >= 0:
-		next.Changes = append(next.Changes, step(raftpb.ConfChangeRemoveNode, members.Learners[stale]))
 	case ch.fresh != 0 && !members.Has(ch.fresh):
 		next.Changes = append(next.Changes, step(raftpb.ConfChangeAddLearnerNode, ch.fresh))
 	case slices.Contains(members.Learners, ch.old) && !joins: // until then it may return

@@ -2,19 +2,24 @@ package faults
 
 import (
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/front/client"
 	"tidewell/internal/user/dev"
+	"tidewell/internal/wait"
 	"tidewell/test/harness"
 )
 
 func TestAZoneThatStopsAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
 	t.Parallel()
-	for name, signal := range map[string]syscall.Signal{"the successor leaves": syscall.SIGTERM, "the mover leaves": syscall.SIGKILL} {
+	for name, signals := range map[string]struct{ successor, mover syscall.Signal }{
+		"the successor leaves": {syscall.SIGTERM, syscall.SIGTERM}, "the mover leaves": {syscall.SIGKILL, syscall.SIGTERM}, "both crash": {syscall.SIGKILL, syscall.SIGKILL},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startInZones(t, "abcc")
@@ -24,13 +29,14 @@ func TestAZoneThatStopsAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
 			at := slices.IndexFunc(zone, func(n *dev.Node) bool { return slices.Contains(c.Status(a.name).Replicas, n.Name) })
 			mover, successor := zone[at], zone[1-at]
 
-			promoted := c.Arm(mover, "repair.promoted", "wait")
+			trained := c.Arm(mover, "repair.trained", "wait")
 			drained := inBackground(c.Command("drain", mover.Name).Run)
-			promoted.Await()
-			successor.Signal(signal)
+			trained.Await()
+			successor.Signal(signals.successor)
 			<-successor.Exited()
-			promoted.Release()
-			mover.Stop(c.Context())
+			trained.Release()
+			mover.Signal(signals.mover)
+			<-mover.Exited()
 			_ = drained()
 
 			require.Equal(t, before.Boot, a.writeAndRead(home).Boot)
@@ -53,4 +59,28 @@ func startInZones(t *testing.T, zones string) *harness.Cluster {
 		})
 	}
 	return c
+}
+
+// Only the successor gets the images, and it has no vote until the last step.
+func TestADrainWithoutAStandbyKeepsABusyAppsMemory(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4, Faults: true, NodeFlags: []string{"--no-standby"}})
+	home := c.Nodes[0]
+	a := deployTenant(t, c, "tally", home)
+	before := a.writeAndRead(home)
+
+	drained := make(chan struct{})
+	var clients sync.WaitGroup
+	for _, via := range c.Nodes {
+		clients.Go(func() {
+			for !wait.Closed(drained) {
+				assert.Equal(t, acknowledged, a.tryWrite(via, 16))
+			}
+		})
+	}
+	err := c.Command("drain", home.Name).Run()
+	close(drained)
+	clients.Wait()
+	require.NoError(t, err)
+	require.Equal(t, before.Boot, a.writeAndRead(c.Nodes[1]).Boot)
 }
