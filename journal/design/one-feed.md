@@ -63,6 +63,6 @@ Its first 100 to 130 ms go by windows.
 ## Left
 
 - In a dense storm a feed still waits up to a second behind older ones.
-- After a stall of some seconds, a stream's price stayed at twelve times the true one for over ten seconds. The disk then counts as capped, and few streams come to correct that.
+- After a stall of some seconds, a stream's price stayed at twelve times the true one for over ten seconds. That is [fixed since](../bugs/fixed/stall-prices-streams.md).
 
 **Tests.** `TestLoadsThatOverlapReadEachPageOnce`. The order of the portions and the class have none.
