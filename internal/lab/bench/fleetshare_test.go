@@ -91,3 +91,9 @@ func TestMachinesThatPlanAloneMakeTheFleetsLoad(t *testing.T) {
 		require.Len(t, hotTurns, min(machines, 8*wantHot))
 	}
 }
+
+func TestOnlyARushExcusesANewBoot(t *testing.T) {
+	s := &stack{replicas: []string{"a", "b", "c"}}
+	require.Equal(t, request{avoid: "d", mayBoot: true}, (&upset{avoid: "d"}).request(s, time.Time{}))
+	require.Equal(t, request{avoid: "d", mayBeRenewed: true}, (&upset{avoid: "d", sparesOthers: true}).request(s, time.Time{}))
+}

@@ -32,6 +32,10 @@ type upset struct {
 	sparesOthers bool
 }
 
+func (u *upset) request(s *stack, due time.Time) request {
+	return request{due: due, avoid: u.avoid, mayBoot: !u.sparesOthers || slices.Contains(s.replicas, u.avoid), mayBeRenewed: u.sparesOthers}
+}
+
 // startTraffic returns a function that ends it, and waits for the last answers.
 func (f *shareRun) startTraffic(ctx context.Context, send func(context.Context, *stack, visit, time.Time)) (stop func()) {
 	var sending sync.WaitGroup
@@ -59,8 +63,7 @@ func (f *shareRun) startTraffic(ctx context.Context, send func(context.Context, 
 func (f *shareRun) visitAwake(ctx context.Context, s *stack, v visit, due time.Time) {
 	how, otherSeries := request{due: due}, betweenSeries
 	if u := f.traffic.upset.Load(); u != nil {
-		how.mayBoot, how.mayBeRenewed = !u.sparesOthers || slices.Contains(s.replicas, u.avoid), true
-		how.avoid, otherSeries = u.avoid, u.series
+		how, otherSeries = u.request(s, due), u.series
 	}
 	sample := f.visit(ctx, s, v, how)
 	if f.traffic.sent.Add(1); !sample.IsSlow() {
