@@ -35,7 +35,7 @@ The long period counts from the update, by the files of the image that the serve
 
 | Outdated | Stops |
 |---|---|
-| The app | The app. The servers see its connections end, as in a deploy |
+| The app | Nothing: [a sleeper too](../bugs/open/roll-holds-busy-apps.md) is now renewed beside its predecessor. The servers see its connections end, as in a deploy |
 | A server that the app has no connection to | That server. The app's image is not even woken |
 | A server that it has a connection to, or had one that it has not yet seen end | Both, the app first. Plain pools answer 500 on a dead connection |
 

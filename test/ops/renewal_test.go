@@ -15,12 +15,14 @@ import (
 	"tidewell/test/harness"
 )
 
-// waitingApp boots only while the cache has no key "hold", and counts each boot there. It fails while that key is "fail".
-func waitingApp(t *testing.T) string {
-	return harness.NodeApp(t, map[string]string{"Procfile": "web: sh boot.sh", "boot.sh": `ask() { redis-cli -u "$REDIS_URL" "$@" 2>/dev/null; }
+// waitingBoot goes on only while the cache has no key "hold", and counts each boot there. It fails while that key is "fail".
+const waitingBoot = `ask() { redis-cli -u "$REDIS_URL" "$@" 2>/dev/null; }
 ask incr boots
 while hold=$(ask get hold); [ -n "$hold" ]; do [ "$hold" = fail ] && exit 1; sleep 0.05; done
-exec node server.js`})
+exec node server.js`
+
+func waitingApp(t *testing.T) string {
+	return harness.NodeApp(t, map[string]string{"Procfile": "web: sh boot.sh", "boot.sh": waitingBoot})
 }
 
 func awaitBoots(c *harness.Cluster, name string, least int) {
@@ -92,10 +94,12 @@ func TestARenewedAppWithFilesStopsBeforeItsSuccessorBoots(t *testing.T) {
 	require.Equal(t, "alone\nalone", c.Tidewell("run", "busy", "--", "cat", "/data/lock"))
 }
 
-// loneApp counts its visits, and calls no server.
+// loneServer counts its visits, and calls no server.
+const loneServer = `let visits = 0
+require("http").createServer((req, res) => res.end(req.method == "GET" ? String(++visits) : "")).listen(process.env.PORT)`
+
 func loneApp(t *testing.T) string {
-	return harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `let visits = 0
-require("http").createServer((req, res) => res.end(req.method == "GET" ? String(++visits) : "")).listen(process.env.PORT)`})
+	return harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": loneServer})
 }
 
 func TestOnlyOutdatedPartsAreRenewedWhereConnectionsAllow(t *testing.T) {
@@ -258,4 +262,36 @@ func TestAVisitPutsOffASleepersRenewalHoweverLateItComes(t *testing.T) {
 	c.GetPatiently(c.Live(), "hello", "/")
 	goOnTo("survey.peeked")
 	requireVisit(t, c, "hello", "", counters{4, 4, 4})
+}
+
+func TestAVisitorWhoMeetsASleepersRenewalGetsTheOldImage(t *testing.T) {
+	t.Parallel()
+	files := runtimeFiles(t)
+	for name, test := range map[string]struct {
+		updated []string
+		server  string
+	}{
+		"the app alone, which is connected": {files[1:2], `require("net").connect(6379, "127.0.0.1")`},
+		"all three parts":                   {files[:1], ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startUpdatableWith(t, harness.Options{Nodes: 1, NodeFlags: []string{"--renew-within", "2s"}})
+			c.Deploy("hello", harness.Folder(t, map[string]string{"Procfile": "web: sh boot.sh", "boot.sh": waitingBoot, "server.js": loneServer + "\n" + test.server}), "--idle", "1h")
+			visit := func(want string) {
+				reply := c.GetPatiently(c.Live(), "hello", "/")
+				require.Equal(t, [2]any{http.StatusOK, want}, [2]any{reply.Status, reply.Body})
+			}
+			visit("1")
+			c.Tidewell("redis", "hello", "SET", "hold", "wait")
+			c.Sleep("hello")
+			update(t, test.updated, c.Nodes...)
+			c.Eventually("a successor waits", func() bool { return strings.Contains(commandLines(c, "hello"), "boot.sh") })
+			visit("2")
+			c.Tidewell("redis", "hello", "DEL", "hold")
+			awaitRenewed(t, c, "hello")
+			visit("1")
+			c.Eventually("the predecessor has gone", func() bool { return !runsFormerFiles(t, c, "hello") })
+		})
+	}
 }
