@@ -18,7 +18,7 @@ var bugs = []bug{
 	{"load/slow_boot_refuses.py", "refusals-without-fault.md", quick},
 	{"load/equal_disks_move_stack.py", "../fixed/equal-disks-move-stack.md", fixed},
 	{"load/stalled_disk_refuses.py", "stalled-disk-looks-like-overload.md", fixed},
-	{"load/stalled_disk_refuses_slower.py", "stalled-disk-looks-like-overload.md", slow},
+	{"load/stalled_disk_refuses_slower.py", "stalled-disk-looks-like-overload.md", fixed},
 	{"load/starved_entry_refuses_late.py", "late-refusals.md", timed},
 	{"load/starved_home_boots.py", "starved-node-boots.md", timed},
 	{"load/storm_misses_target.py", "wake-target-missed.md", timed},

@@ -5,13 +5,17 @@ import (
 	"time"
 )
 
-// laneWidth bounds the harm of a quick route that turns slow.
-const laneWidth = 8
+const (
+	// laneWidth bounds the harm of a quick route that turns slow.
+	laneWidth = 8
+	// quickerBy is more than the answers of one queue differ by.
+	quickerBy = 4
+)
 
 // Route tells requests apart that may need different things of an app.
 type Route struct{ Method, Path string }
 
-// lane takes routes past a limit for as long as they are answered at once, which shows that they are not in the app's queue.
+// lane takes routes past a limit for as long as they are answered at once, or far sooner than the app's queue is, which shows that they are not in it.
 type lane struct {
 	// Routes may share a standing, so an overload of very many closes the lane.
 	standings [256]standing
@@ -57,7 +61,7 @@ func (n *lane) left(t *Ticket, now time.Time) {
 // notesSlow reports whether a request has been inside for too long, and then bars its route for a while.
 func (n *lane) notesSlow(t *Ticket, now time.Time) bool {
 	took := now.Sub(t.since)
-	if took < quickAnswers[0] {
+	if took < max(quickAnswers[0], t.line.record.slowest()/quickerBy) {
 		return false
 	}
 	*n.standingOf(t.route) = standing{slowUntil: now.Add(overtakeTime + min(2*took, forgetTime))}

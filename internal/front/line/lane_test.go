@@ -62,3 +62,17 @@ func TestNoFloodGetsPastTheLimitByItsRoutes(t *testing.T) {
 		assert.Less(t, longest, 25, name)
 	}
 }
+
+// So it is while each write waits for a disk that stalls.
+func TestSlowerRoutesPassAQueueThatIsFarSlowerStill(t *testing.T) {
+	for seed := range uint64(5) {
+		kept, failed := beside(seed, 500*ms, func(w *world, i int) (string, route) {
+			if i%2 == 0 {
+				return "/quick", w.concurrent(5 * ms)
+			}
+			return "/page", w.concurrent(100 * ms)
+		})
+		assert.Less(t, failed, 0.01, "only while the route's first request is tried")
+		assert.Greater(t, kept, 0.75)
+	}
+}

@@ -1,4 +1,4 @@
-# When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too if they take over 50 ms.
+# When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too if they take over a quarter as long as those that wait for it.
 
 Status: partly fixed. Rank C.
 
@@ -20,12 +20,15 @@ A wait for pages ends with the image; one for commits need never end.
 In the script below, with reads that take no time, none of 50 was refused. In the model, 58% of such requests were refused and now none, and the overloaded route kept the same rate.
 A quick route that turns slow adds up to eight requests to the queue, once.
 
-**Left.** Slower routes, and quick ones that are new while slow ones keep taking the tries. A wider rule would take a short queue's answers for quick.
+**Fixed for slower routes.** A route also passes if it takes under a quarter of the slowest recent answer. A short queue keeps the 50 ms that way, and one behind a stalled disk, whose answers take many seconds, lets ordinary pages by.
+In the model of the script below, reads of 100, 300 and 800 ms were refused 440, 435 and 455 times in 500, and now 0, 5 and 17 times. The overloaded route kept its rate. The time of the limit's last trial was tried first, and came too late: a trial takes minutes there.
+
+**Left.** Routes that are nearly as slow as the queue, more than eight requests at once, and routes that are new while slow ones keep taking the tries. The writes themselves are refused, which is right: the app cannot take them.
 
 **Seen again.** [The fleet's second run](../../runs/fleet-strict.md#what-fell-short) refused nothing for this reason without faults. With them, four busy stacks had 299 requests refused, 2 to 8 s after their wakes.
 One had 228, most of them in one instant after it had answered nothing for 2.7 s. It had lost a replica, so each commit needed both others. On the homes of the other three, connections to the app timed out. What the apps waited for was not recorded.
 
 **Not checked.** The wait for pages has only the proxy's test. Reads of files are not counted.
 
-**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`. That freezes the replicas' file system for one second after another, beside ten writes a second. `load/stalled_disk_refuses_slower.py` is expected to fail: with reads of 100 ms, 47 of 50 requests that need no disk were refused.
+**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`. That freezes the replicas' file system for one second after another, beside ten writes a second. `load/stalled_disk_refuses_slower.py` has reads of 100 ms, of which 47 in 50 were refused. `TestSlowerRoutesPassAQueueThatIsFarSlowerStill` is its model.
 The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.
