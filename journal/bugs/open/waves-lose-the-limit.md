@@ -1,6 +1,6 @@
 # An overload that comes in waves can leave an app working only for clients who have left.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
 **Found by** a tester, a model, as a lead, and shown in the model of `internal/front/line`. The numbers are the model's unless said otherwise.
 
@@ -26,4 +26,10 @@ Demanding 1.8 times the app's rate of a wave, with or without a least count, sti
 
 **It had also missed** waves of 2 s at six or ten times the app's rate. Each is over before it can be told from a burst, which is promised to be sent on.
 
-**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering` and `TestShortSteepWavesStillSwampAnApp` are expected to fail.
+**A second cause,** which the model lacks: the proxy drops an app's line whenever no request is open, as in a lull after all clients have left.
+
+**Fix.** [The line keeps count of the app's backlog](../../design/waves.md), by the routes that were answered from its queue. Once eight of their clients have left in a row, a wave on those routes is cut at what the app can answer in time. That outlasts the limit and the line.
+
+**Cost.** It is learnt anew each minute, from one wave that is lost. A second burst within a minute of one whose clients left is partly refused, where it was sent on.
+
+**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering`, which now has the steep waves too, `TestAnAppGoesOnAnsweringWavesBetweenWhichNoRequestIsOpen` and `TestABurstThatItsClientsLeftIsNotHeldAgainstAnotherRoute`.

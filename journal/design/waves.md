@@ -1,0 +1,52 @@
+# Waves are cut by the app's backlog
+
+Topic: Speed under load. Once clients have left a queue unanswered, a wave on their routes gets only what the app can answer in time. The limit itself is unchanged. Stands: yes.
+
+**Problem.** A burst is sent on, and a lull lifts the limit. So [waves could leave an app answering nobody](../bugs/open/waves-lose-the-limit.md). An earlier cure kept the limit up, and was undone because it refused long polls.
+
+**The design.** Requests are numbered as they are sent. An answer says that only later ones are left, and a client who leaves says that at least those are. With the rate that the last limit found, that gives the backlog, and each answer corrects it.
+A request is refused if all of these hold:
+
+- Its route was answered from a limited queue. Parts of a path that have a digit count as the same.
+- Within the last minute, eight clients of such routes have left with no answer between, and one was of its route.
+- Those routes are getting over 1.3 times the app's rate.
+- The backlog is over half of the time after which those clients left.
+- The limit is not refusing.
+
+Polls have a route of their own, which is what the earlier cure did not use.
+
+## In the model
+
+Five apps, 21 kinds of wave and two seeds. A share is of what the app could answer in the second minute.
+
+| | Runs of 210 under 30% | Median share | Tenth percentile |
+|---|---|---|---|
+| Before | 97 | 42% | 0 |
+| All is forgotten after a minute | 19 | 73% | 37% |
+| **The rate and routes are kept for a second minute** | **0** | **74%** | **56%** |
+
+| Polls whose clients leave, beside one burst: refused in 12 runs | At 0.4 of the app's rate | At 1 | At 2 |
+|---|---|---|---|
+| Before | 86 | 12,385 | 90,382 |
+| Now, on a route of their own | 86 | 12,385 | 90,382 |
+| Now, on the burst's route | 94 | 12,792 | 90,294 |
+
+The large numbers are [another bug](../bugs/open/limit-outlasts-overload.md).
+
+## On a real node
+
+An app of 50 answers a second got 20 waves of 300 requests, for 2 s in every 4. Clients left after 3 s. There was one run of each.
+
+| | Answered | Refused at once | Left unanswered |
+|---|---|---|---|
+| Before | 2,342 | 1,875 | 1,783 |
+| Now | 3,245 | 2,200 | 555 |
+
+Once it has learnt, each wave has 173 answers and nobody waits in vain. The node sees a client's leaving only after 5 s, so it learns from the second or third wave.
+
+## What failed
+
+- **Forgetting all at once.** The wave after that often comes too steeply to show a queue, and nothing is ever learnt again.
+- **Refusing beside the limit.** Its trials then lacked a queue, and an app with slow workers was still slow 2 s after a steady overload, in 3 seeds of 12.
+- **Trusting the model.** Through the real proxy the first version answered 213, 62, 0 and 0 of four waves, since the line was dropped between them. It now answers 218, and then 138 of each.
+- **Renewing the minute by refusals** was not built. An app that has become able to take more would then be held to its old rate for ever.
