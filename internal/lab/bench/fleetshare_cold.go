@@ -46,7 +46,7 @@ func (f *shareRun) awaitSleeper(ctx context.Context, s *stack, home string) erro
 	if err := sleepUntil(ctx, time.Now().Add(s.timer-s.unusedFor())); err != nil {
 		return err
 	}
-	if err := errors.Join(f.awaitOwnSleep(ctx, s), f.locate(ctx, s)); err != nil {
+	if err := errors.Join(f.awaitOwnSleep(ctx, s, statusPoll), f.locate(ctx, s)); err != nil {
 		return err
 	}
 	if err := f.bringBack(ctx, s, home); err != nil {

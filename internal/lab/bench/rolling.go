@@ -112,7 +112,7 @@ func (f *rollingRun) during(ctx context.Context, phase string, upkeep func(conte
 
 // wakeOnce also counts a sleeper that the upkeep has woken or read, since a visitor could meet it so. That has a tag.
 func (f *rollingRun) wakeOnce(ctx context.Context, a arrival, upkeepEnded <-chan struct{}) (isLast bool, _ error) {
-	if err := errors.Join(f.refill(ctx, a.stack), f.awaitOwnSleep(ctx, a.stack)); err != nil {
+	if err := errors.Join(f.refill(ctx, a.stack), f.awaitOwnSleep(ctx, a.stack, statusPoll)); err != nil {
 		return false, err
 	}
 	due, visits := time.Now().Add(f.Rest+a.due), a.firstVisits()

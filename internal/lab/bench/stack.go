@@ -20,6 +20,7 @@ import (
 const (
 	settleTimeout = 2 * time.Minute // a first standby copy of a large image is paced
 	settlePoll    = 100 * time.Millisecond
+	statusPoll    = 3 * settlePoll
 	// A stack that has just booted idles this many times longer. About 50 s after its heap
 	// stops growing V8 compacts all of it, which a real idle timeout would leave time for.
 	firstIdleTimes = 5
@@ -138,7 +139,7 @@ func (r *run) idle(ctx context.Context, s *stack, idle time.Duration) error {
 
 func (r *run) seal(ctx context.Context, s *stack) error {
 	if s.timer > 0 {
-		return r.awaitOwnSleep(ctx, s)
+		return r.awaitOwnSleep(ctx, s, statusPoll)
 	}
 	if err := insist(ctx, func() error { return r.api.Sleep(ctx, s.name) }); err != nil {
 		return fmt.Errorf("put %s to sleep: %w", s.name, err)

@@ -70,7 +70,7 @@ func (r *run) timeAwake(ctx context.Context, s *stack, kinds ...func() []visit) 
 
 // holdAwake keeps a new stack's timer from running out during the set-up, by a tunnel that carries nothing.
 func (r *run) holdAwake(ctx context.Context, s *stack) (err error) {
-	if s.timer > 0 {
+	if s.timer > 0 && !r.holdsNoneAwake {
 		err = insist(ctx, func() (err error) { s.hold, err = r.api.Dial(ctx, s.name, app.Cache); return err })
 	}
 	return err
@@ -84,7 +84,7 @@ func (s *stack) letGo() {
 }
 
 // awaitOwnSleep returns once a stack's own timer has put it to sleep.
-func (r *run) awaitOwnSleep(ctx context.Context, s *stack) error {
+func (r *run) awaitOwnSleep(ctx context.Context, s *stack, poll time.Duration) error {
 	for deadline := time.Now().Add(s.timer + settleTimeout); ; {
 		status, err := r.api.Status(ctx, s.name)
 		if err == nil && (status.State == app.Asleep || status.State == app.Stopped) {
@@ -93,7 +93,7 @@ func (r *run) awaitOwnSleep(ctx context.Context, s *stack) error {
 		if time.Now().After(deadline) {
 			return errors.Join(fmt.Errorf("%s (%s) does not fall asleep: it is %s: %s", s.name, s.runtime, status.State, status.AwakeBecause), err)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(3*settlePoll)); err != nil {
+		if err := sleepUntil(ctx, time.Now().Add(poll)); err != nil {
 			return err
 		}
 	}
