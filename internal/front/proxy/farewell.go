@@ -15,6 +15,9 @@ import (
 // farewell answers whatever an entry may yet send on a stream. After a bare close it could not tell whether the app had got that.
 const farewell = "HTTP/1.1 503 Service Unavailable\r\n" + ErrorHeader + ": " + string(misdirected) + "\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 
+// stopPoll is how often a node that stops looks whether its connections have ended.
+const stopPoll = 10 * time.Millisecond
+
 type streamState int
 
 const (
@@ -68,9 +71,8 @@ func (e *entries) part(conn net.Conn) {
 
 // stop ends each stream between two requests, later ones too, and waits until there is none.
 func (e *entries) stop(ctx context.Context) error {
-	const look = 10 * time.Millisecond
 	for e.partIdle() > 0 {
-		if !wait.For(ctx, look) {
+		if !wait.For(ctx, stopPoll) {
 			return ctx.Err()
 		}
 	}

@@ -3,6 +3,7 @@ package proxy_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -104,4 +105,21 @@ func TestAnEntryThatStallsThroughItsHomesStopLosesNoRequest(t *testing.T) {
 			require.EqualValues(t, 1, r.reached.Load())
 		})
 	}
+}
+
+func TestAnEntryThatStopsWaitsForItsWebSockets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 0, onSocket(func(conn *net.TCPConn, in io.Reader, _ *http.Request) {
+		fmt.Fprint(conn, switchedHead)
+		readToEnd(in)
+	}))
+	conn := r.upgrade()
+	require.NoError(t, r.server.Config.Shutdown(t.Context()))
+	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	r.proxies[0].AwaitUpgrades(brief)
+	require.Error(t, brief.Err())
+
+	require.NoError(t, conn.Close())
+	r.proxies[0].AwaitUpgrades(t.Context())
 }
