@@ -35,14 +35,14 @@ The large numbers are [another bug](../bugs/open/limit-outlasts-overload.md).
 
 ## On a real node
 
-An app of 50 answers a second got 20 waves of 300 requests, for 2 s in every 4. Clients left after 3 s. There was one run of each.
+An app of 50 answers a second got waves for 80 s, and clients left after 3 s. There was one run of each.
 
-| | Answered | Refused at once | Left unanswered |
+| Before; now | Answered | Refused | Left unanswered |
 |---|---|---|---|
-| Before | 2,342 | 1,875 | 1,783 |
-| Now | 3,245 | 2,200 | 555 |
+| 300 requests in 2 s of every 4 | 2,354; 3,243 | 1,875; 2,202 | 1,771; 555 |
+| 600 in 2 s of every 7 | 212; 1,954 | 0; 3,835 | 6,388; 811 |
 
-Once it has learnt, each wave has 173 answers and nobody waits in vain. The node sees a client's leaving only after 5 s, so it learns from the second or third wave.
+Once it has learnt, nobody waits in vain. The node sees a client's leaving only after 5 s, so it learns by the second or third wave.
 
 ## What failed
 
