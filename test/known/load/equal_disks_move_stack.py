@@ -39,7 +39,8 @@ def own_disks(cluster):
         sh(f"mkfs.ext4 -q -E lazy_journal_init=1 {disk}.img 12G && mount -o loop,noinit_itable {disk}.img {disk}")
         atexit.register(sh, f"umount -l {disk}")
         devices.append(sh(f"mountpoint -d {disk}").strip())
-        node["argv"][node["argv"].index(node["dir"])] = f"{disk}/node"
+        at = node["argv"].index(node["dir"])
+        node["argv"][at] = node["dir"] = f"{disk}/node"
         node["argv"][:0] = ["sh", "-c", f'echo $$ > {GROUP}/cgroup.procs; exec "$@"', "-"]
     atexit.register(lambda: (throttle(0), cluster.stop()))
 

@@ -31,7 +31,8 @@ def shared_disk(cluster):
     sh(f"mkfs.ext4 -q {DISK}.img 12G && mount -o loop {DISK}.img {DISK}")
     atexit.register(lambda: (sh(f"fsfreeze -u {DISK}", False), cluster.stop(), sh(f"umount -l {DISK}")))
     for node in cluster.nodes:
-        node["argv"][node["argv"].index(node["dir"])] = f"{DISK}/{node['name']}"
+        at = node["argv"].index(node["dir"])
+        node["argv"][at] = node["dir"] = f"{DISK}/{node['name']}"
 
 
 in_memory()
