@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"tidewell/internal/known"
 )
 
 func TestJobsThatEachLockTheirOwnTableKeepNoDumpOut(t *testing.T) {
@@ -41,7 +39,8 @@ func TestAJobThatRefreshesAViewAndThenTruncatesKeepsNoDumpOut(t *testing.T) {
 	t.Parallel()
 	s := puppetStack(t, Options{})
 	db := s.database()
-	_, err := db.Exec(s.context(), "CREATE TABLE staged (n int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM staged")
+	_, err := db.Exec(s.context(), "CREATE TABLE staged (n int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM staged; "+
+		`CREATE MATERIALIZED VIEW "un;filled" AS TABLE staged WITH NO DATA`)
 	require.NoError(t, err)
 	var dumped atomic.Bool
 	var job sync.WaitGroup
@@ -54,5 +53,5 @@ func TestAJobThatRefreshesAViewAndThenTruncatesKeepsNoDumpOut(t *testing.T) {
 	dumped.Store(true)
 	job.Wait()
 	require.NoError(t, err)
-	known.Bug(t, "view-refresh-keeps-dump-out", func(t known.T) { assert.NoError(t, refusal) })
+	assert.NoError(t, refusal)
 }

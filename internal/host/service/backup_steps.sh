@@ -28,8 +28,10 @@ dump_needs() {
 }
 
 BEGIN='BEGIN ISOLATION LEVEL REPEATABLE READ'
-TABLES="SELECT oid::regclass FROM pg_class
-	WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid"
+# LOCK refuses a materialized view, and whatever else locks one also takes the transaction's snapshot.
+LOCKS="SELECT format(CASE relkind WHEN 'm' THEN 'PREPARE locks AS TABLE %s \; DEALLOCATE locks;' ELSE 'LOCK ONLY %s IN ACCESS SHARE MODE;' END, oid::regclass) FROM pg_class
+	WHERE relkind IN ('r', 'p', 'm') AND oid >= 16384 AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid"
+HANDOVER='1953064037, 2003135596' # an advisory lock
 GIVE_WAY="WITH RECURSIVE waits (dump, pid) AS (
 		SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_stat_activity WHERE application_name = 'tidewell-dump' AND wait_event_type = 'Lock'
 		UNION SELECT dump, unnest(pg_blocking_pids(pid)) FROM waits)
@@ -60,30 +62,51 @@ watch_locks() {
 	while [ -e locking ]; do echo "$GIVE_WAY" && sleep 0.02; done | ask --username="$1"
 }
 
-# Has the coprocess begin with a lock on every table. One for which it had to give way goes first in the next round.
-begin_with_locks() {
-	local tables at state
-	ask --username="$1" --record-separator-zero --command "$TABLES" >tables && mapfile -d '' tables <tables || return
-	echo '\set ON_ERROR_STOP off' >&"${COPROC[1]}"
+# Has a session, given by its input and output, begin in the given way and take all locks. One for which it had to give way goes first in the next round.
+take_locks() {
+	local at state
+	echo '\set ON_ERROR_STOP off' >&"$1"
 	for _ in {1..70}; do
-		echo "$BEGIN;" >&"${COPROC[1]}"
-		for at in "${!tables[@]}"; do
-			echo "LOCK ONLY ${tables[at]} IN ACCESS SHARE MODE; \echo :SQLSTATE" >&"${COPROC[1]}"
-			read -r state <&"${COPROC[0]}" || return
+		echo "$3;" >&"$1"
+		for at in "${!locks[@]}"; do
+			echo "${locks[at]} \echo :SQLSTATE" >&"$1"
+			read -r state <&"$2" || return
 			case $state in
 			00000) continue ;;
 			57014 | 40P01) ;;                    # a deadlock
 			42P01 | 3F000) return "$OUTDATED" ;; # it is gone
 			*) return 1 ;;
 			esac
-			tables=("${tables[at]}" "${tables[@]:0:at}" "${tables[@]:at+1}")
-			echo 'ROLLBACK;' >&"${COPROC[1]}"
+			locks=("${locks[at]}" "${locks[@]:0:at}" "${locks[@]:at+1}")
+			echo 'ROLLBACK; DEALLOCATE ALL;' >&"$1"
 			continue 2
 		done
-		echo '\set ON_ERROR_STOP on' >&"${COPROC[1]}"
+		echo '\set ON_ERROR_STOP on' >&"$1"
 		return 0
 	done
 	return "$OUTDATED"
+}
+
+# Has the coprocess begin with a lock on every table and materialized view. If there is such a view, a scout takes all locks first, so that
+# the snapshot is late enough. The coprocess then queues behind whoever waits for the scout. So the scout waits for the coprocess, and
+# PostgreSQL ends that cycle by changing the queue's order.
+begin_with_locks() {
+	local locks orders answers
+	ask --username="$1" --record-separator-zero --command "$LOCKS" >locks && mapfile -d '' locks <locks || return
+	if ! grep -qz ^PREPARE locks; then
+		take_locks "${COPROC[1]}" "${COPROC[0]}" "$BEGIN"
+		return
+	fi
+	echo "SELECT pg_advisory_lock($HANDOVER);" >&"${COPROC[1]}"
+	read -r _ <&"${COPROC[0]}" && rm -f orders answers && mkfifo orders answers || return
+	PGAPPNAME=tidewell-dump ask --username="$1" <orders >answers &
+	exec {orders}>orders {answers}<answers
+	take_locks "$orders" "$answers" 'BEGIN ISOLATION LEVEL READ COMMITTED' || return
+	echo "SET application_name = 'tidewell-scout'; SELECT pg_advisory_xact_lock($HANDOVER);" >&"$orders"
+	exec {orders}>&-
+	take_locks "${COPROC[1]}" "${COPROC[0]}" "$BEGIN; SET LOCAL application_name = 'tidewell-scout'" || return
+	echo "SET application_name = 'tidewell-dump'; SELECT pg_advisory_unlock($HANDOVER);" >&"${COPROC[1]}"
+	read -r _ <&"${COPROC[0]}"
 }
 
 # pg_dump's snapshot covers the rows that it selects. But names are looked up, and definitions and values printed, by the
