@@ -140,8 +140,35 @@ func TestABacklogThatTakesLongToPutOffFailsNoBoot(t *testing.T) {
 	s := puppetStack(t, Options{})
 	bossStack(s)(`INSERT INTO job (start_after) VALUES (now());
 		CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(21); RETURN NEW; END';
-		CREATE TRIGGER backlog BEFORE UPDATE ON job FOR EACH ROW EXECUTE FUNCTION slow()`)
+		CREATE TRIGGER backlog BEFORE UPDATE ON job FOR EACH ROW EXECUTE FUNCTION slow(); ALTER ROLE app SET statement_timeout = '10s'`)
 	s.spec.Release = s.spec.Release.WithOff(app.Working)
 	s.restart()
 	require.NoError(t, s.Ensure(s.context(), app.Web))
+}
+
+func TestABacklogIsPutOffInLittleRoomAndComesBackOrSaysWhyNot(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	sql := bossStack(s)
+	sql(`INSERT INTO job (start_after) SELECT now() FROM generate_series(1, 80000)`)
+	ask := func(what string) (answer float64) {
+		require.NoError(t, s.database().QueryRow(s.context(), "SELECT "+what).Scan(&answer))
+		return answer
+	}
+	const size, due = `pg_relation_size('"my ""jobs".job')`, `count(*) FROM "my ""jobs".job WHERE start_after < now()`
+	before, on := ask(size), s.spec.Release
+	s.spec.Release = on.WithOff(app.Working)
+	s.restart()
+	s.eval("1")
+	require.Zero(t, ask(due))
+	require.Less(t, ask(size), 1.5*before)
+
+	sql("ALTER TABLE job ADD CONSTRAINT stuck CHECK (start_after > '9000-01-01') NOT VALID")
+	s.spec.Release = on
+	s.restart()
+	require.ErrorContains(t, s.Ensure(s.context(), app.Web), "bring back the jobs")
+	sql("ALTER TABLE job DROP CONSTRAINT stuck")
+	s.restart()
+	s.eval("1")
+	require.InDelta(t, 80000, ask(due), 0)
 }

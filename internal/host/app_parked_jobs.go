@@ -19,11 +19,13 @@ func (a *appPart) beforeServing(ctx context.Context, proc *process) (done func()
 	switch {
 	case !proc.hasBoss || !slices.Contains(a.in.usedServers(), app.DB):
 	case !proc.workersOff:
-		if err := a.in.db.run(ctx, queues.UnparkBossJobs); err != nil { // as good as no app has any, so this stops no boot
+		if found, err := a.in.db.shiftJobs(ctx, queues.UnparkBossJobs); found && err != nil {
+			return nil, fmt.Errorf("bring back the jobs of pg-boss that were put off while the workers were off: %w", err)
+		} else if err != nil { // as good as no app has any, so this stops no boot
 			a.in.log.Printf("any jobs of pg-boss that were put off while the workers were off stay so until the next boot: %v", err)
 		}
 	case a.in.currentRelease().IsOff(app.Working): // or else that release may go on, if this deploy fails
-		if err = a.in.db.run(ctx, queues.ParkBossJobs); err != nil {
+		if _, err = a.in.db.shiftJobs(ctx, queues.ParkBossJobs); err != nil {
 			return nil, fmt.Errorf("put off the jobs of pg-boss while the workers are off: %w", err)
 		}
 		a.in.log.Printf("the jobs that wait in pg-boss are put off until `tidewell turn on %s workers`", a.in.spec.ID.Name())
@@ -31,19 +33,22 @@ func (a *appPart) beforeServing(ctx context.Context, proc *process) (done func()
 	return func() {}, nil
 }
 
-// run runs SQL as the app.
-func (d *postgresPart) run(ctx context.Context, sql string) error {
+func (d *postgresPart) shiftJobs(ctx context.Context, shift queues.BossShift) (found bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, parkingTimeout)
 	defer cancel()
 	proc, err := d.ensure(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	conn, err := proc.net.box.Dial(ctx, proc.Port)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return service.RunAsApp(conn, sql)
+	session, err := service.ReadPostgres(conn)
+	if err != nil {
+		return false, err
+	}
+	return shift.Apply(session.Rows)
 }

@@ -114,10 +114,7 @@ func probePostgres(conn net.Conn) error {
 }
 
 // Checkpoint has the server write out all that has changed, so that a recovery need not repeat it.
-func Checkpoint(conn net.Conn) error { return RunAsApp(conn, "CHECKPOINT") }
-
-// RunAsApp runs SQL in a session of its own.
-func RunAsApp(conn net.Conn, sql string) error { return runSession(conn, appLogin, sql) }
+func Checkpoint(conn net.Conn) error { return runSession(conn, appLogin, "CHECKPOINT") }
 
 // Login is a way into the server.
 type Login struct{ Role, Database string }

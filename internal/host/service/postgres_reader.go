@@ -11,7 +11,7 @@ import (
 const readerSettings = "-c default_transaction_read_only=on -c search_path=pg_catalog,pg_temp -c row_security=off " +
 	"-c statement_timeout=20s -c lock_timeout=1s -c client_encoding=UTF8 -c client_min_messages=error"
 
-// PostgresReader is a session that only reads. It has the app's role, since any query may run the tenant's code.
+// PostgresReader is a session that only reads, unless it is told otherwise. It has the app's role, since any query may run the tenant's code.
 type PostgresReader struct{ conn net.Conn }
 
 // ReadPostgres logs in.
