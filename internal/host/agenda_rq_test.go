@@ -221,6 +221,33 @@ func TestADeployGivesBackWhatTheOldCeleryWorkersHeld(t *testing.T) {
 	eventually(t, "the worker runs", s.workerHasBegun)
 	claimed := func(task string) any { return s.redis("ZSCORE", "unacked_index", task).Val() }
 	require.InDelta(t, 1, claimed("before"), 0)
-	meanwhile := claimed("meanwhile")
-	known.Bug(t, "killed-celery-worker-strands-tasks", func(t known.T) { assert.InDelta(t, 1, meanwhile, 0) })
+	require.InDelta(t, 1, claimed("meanwhile"), 0)
+}
+
+func TestAWorkerThatDiesAloneGivesBackWhatNoOtherCanHold(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	next := s.releaseWith(app.Celery)
+	next.Workers[0].Argv = shell("touch /tmp/begun; until rm /tmp/die 2>/dev/null; do sleep 0.1; done; exit 1")
+	s.deploy(next)
+	eventually(t, "the worker runs", s.workerHasBegun)
+	s.spec.Release = next
+	claim := func(task string, at time.Time) {
+		require.NoError(t, s.redis("ZADD", "unacked_index", float64(at.UnixMilli())/1000, task).Err())
+	}
+	claimed := func(task string) float64 { return s.redis("ZSCORE", "unacked_index", task).Val().(float64) }
+	s.eval(`require("net").connect(6379, "127.0.0.1").write("BRPOP celery 0\r\n"); 0`)
+	eventually(t, "another worker takes tasks", func() bool { return strings.Contains(s.redis("CLIENT", "LIST").String(), "cmd=brpop") })
+	claim("dead", time.Now().Add(-time.Hour))
+	claim("alive", time.Now())
+	s.sleep()
+	s.eval(`require("fs").writeFileSync("/tmp/die", "")`)
+	eventually(t, "the dead worker's task is given back", func() bool { return claimed("dead") == 1 })
+	assert.Greater(t, claimed("alive"), 1.0)
+
+	claim("of the younger of two", time.Now())
+	s.eval(`require("fs").writeFileSync("/tmp/die", "")`)
+	eventually(t, "it has started again", func() bool { return s.Workers()[0].Restarts == 2 })
+	left := claimed("of the younger of two")
+	known.Bug(t, "killed-celery-worker-strands-tasks", func(t known.T) { assert.InDelta(t, 1, left, 0) })
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"tidewell/internal/app"
@@ -23,8 +24,9 @@ const webPorts = 500
 type appPart struct {
 	part
 	plain
-	folders   persistedFolders
-	borrowing chan struct{} // see awaitLenders
+	folders    persistedFolders
+	slowRoutes atomic.Pointer[slowRoutes] // nil but in awaitLull
+	borrowing  chan struct{}              // see awaitLenders
 	// These are guarded by Instance.sleepMu; see precedent.
 	earlier     *pager.Precedent
 	wasRecalled bool
@@ -196,7 +198,10 @@ func (a *appPart) noteServing(proc *process) {
 	proc.overlap.serve()
 }
 
-func (a *appPart) spawnChores(proc *process) { a.spawnChore(a.boundSessions, proc) }
+func (a *appPart) spawnChores(proc *process) {
+	a.spawnChore(a.boundSessions, proc)
+	a.spawnChore(a.watchCeleryWorkers, proc)
+}
 
 func (a *appPart) afterExit(proc *process) (SealedPart, *os.File) {
 	defer a.admitWorkers()

@@ -3,9 +3,11 @@ package host
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell/internal/app"
+	"tidewell/internal/host/cacheconn"
 	"tidewell/internal/host/queues"
 	"tidewell/internal/host/service"
 	"tidewell/internal/wait"
@@ -20,10 +22,7 @@ const rqLockPatience = 90 * time.Second
 // startWorkersOnceUnlocked returns false, and does nothing, unless the app has RQ or Celery. The caller holds mu, under spawn's rules.
 func (a *appPart) startWorkersOnceUnlocked(proc *process) bool {
 	in := a.in
-	uses := func(queue string) bool {
-		return slices.ContainsFunc(in.release.Schedulers, func(library string) bool { return app.QueueOf(library) == queue })
-	}
-	hasRQ, hasCelery := uses(app.RQ), uses(app.Celery) // whose old workers give no task back if they are killed
+	hasRQ, hasCelery := usesQueue(in.release, app.RQ), usesQueue(in.release, app.Celery) // whose old workers give no task back if they are killed
 	if len(proc.Workers) == 0 || !hasRQ && !hasCelery {
 		return false
 	}
@@ -59,17 +58,55 @@ func (a *appPart) clearLeftovers(ctx context.Context, proc *process, ofRQ, ofCel
 	if err != nil {
 		return err
 	}
-	heir, access := queues.Heir{Made: proc.made, NodeUser: service.RedisReader, PortOwners: proc.cell.PortOwners}, in.cache.access(dial)
+	access := in.cache.access(dial)
 	if ofCelery {
-		var held int
-		if held, err = heir.ExpireCeleryClaims(ctx, access); held > 0 {
-			in.log.Printf("Celery is to queue again the tasks that its last workers held: %d", held)
-		}
+		err = proc.expireCeleryClaims(ctx, access)
 	}
 	if err != nil || !ofRQ {
 		return err
 	}
-	return heir.FreeRQLocks(ctx, access, func() { in.log.Printf("the workers wait until the lock of RQ's scheduler is free") })
+	return proc.asHeir().FreeRQLocks(ctx, access, func() { in.log.Printf("the workers wait until the lock of RQ's scheduler is free") })
+}
+
+func usesQueue(release app.Release, queue string) bool {
+	return slices.ContainsFunc(release.Schedulers, func(library string) bool { return app.QueueOf(library) == queue })
+}
+
+func (p *process) asHeir() queues.Heir {
+	return queues.Heir{Made: p.made, NodeUser: service.RedisReader, PortOwners: p.cell.PortOwners}
+}
+
+func (p *process) expireCeleryClaims(ctx context.Context, access cacheconn.Access) error {
+	heir := p.asHeir()
+	if p.pager != nil { // its processes are older than their wake
+		heir.Made = time.Time{}
+	}
+	held, err := heir.ExpireCeleryClaims(ctx, access)
+	if held > 0 {
+		p.in.log.Printf("Celery is to queue again the tasks that its last workers held: %d", held)
+	}
+	return err
+}
+
+// watchCeleryWorkers gives back the tasks of one that dies alone, if it can before that starts again and looks for them.
+func (a *appPart) watchCeleryWorkers(proc *process) {
+	const lookEvery = time.Second
+	in := a.in
+	if len(proc.Workers) == 0 || !usesQueue(in.currentRelease(), app.Celery) {
+		return
+	}
+	ctx, cancel := proc.whileAlive()
+	defer cancel()
+	hasExited := func(w app.WorkerStatus) bool { return w.Restarts > 0 || strings.HasPrefix(w.State, "exited") }
+	for seen := []app.WorkerStatus(nil); wait.For(ctx, lookEvery) && a.current() == proc; {
+		workers, cache := in.Workers(), in.cache.current()
+		if cache != nil && !slices.Equal(workers, seen) && slices.ContainsFunc(workers, hasExited) {
+			bounded, end := context.WithTimeout(ctx, queuesTimeout)
+			_ = proc.expireCeleryClaims(bounded, in.cache.access(cache.dialUnlessFrozen)) // then Celery's own timeout holds
+			end()
+			seen = workers
+		}
+	}
 }
 
 // awaitOldWorkers takes as long as an old version's drain and stop may.

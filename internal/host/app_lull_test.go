@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,4 +46,49 @@ func TestARequestBesideAnEndlessStreamGetsItsOwnGrace(t *testing.T) {
 	require.False(t, wait.Closed(over))
 	require.NoError(t, request.Close())
 	<-over
+}
+
+func TestALongPollBesideAStreamHoldsOnlyItsOwnRoute(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.eval("1")
+	stream, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	defer stream.Close()
+	looked, goOn, lulled := make(chan struct{}), make(chan struct{}), make(chan func())
+	s.Instance.spec.CloseIdle = func() { looked <- struct{}{}; <-goOn }
+	go func() {
+		_, release := s.running()[app.Web].awaitLull(s.context(), 2*time.Second)
+		lulled <- release
+	}()
+	<-looked
+	leavePoll, err := s.EnterRoute(s.context(), "GET /rooms/1/poll")
+	require.NoError(t, err)
+	poll, err := s.Dial(s.context(), app.Web)
+	require.NoError(t, err)
+	for range 2 { // the stream has its grace, and the poll outlasts the hold
+		goOn <- struct{}{}
+		select {
+		case <-looked:
+		case <-lulled:
+			require.FailNow(t, "all have waited for the poll")
+		}
+	}
+
+	leave, err := s.EnterRoute(s.context(), "GET /")
+	require.NoError(t, err)
+	require.Equal(t, "2", s.eval("2"))
+	leave()
+	briefly, cancel := context.WithTimeout(s.context(), 10*time.Millisecond)
+	defer cancel()
+	_, err = s.EnterRoute(briefly, "GET /rooms/2/poll")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	require.NoError(t, poll.Close())
+	leavePoll()
+	s.Instance.spec.CloseIdle = func() {}
+	close(goOn)
+	(<-lulled)()
+	_, err = s.EnterRoute(s.context(), "GET /rooms/2/poll")
+	require.NoError(t, err)
 }

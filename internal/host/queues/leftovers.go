@@ -3,6 +3,7 @@ package queues
 import (
 	"context"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +27,7 @@ const (
 	lookEvery  = 100 * time.Millisecond
 )
 
-// Heir is the version of the app whose workers are about to start.
+// Heir is the version of the app whose workers are about to start, or to start again.
 type Heir struct {
 	Made time.Time // before any of its processes
 	// NodeUser is as whom the node logs in.
@@ -99,16 +100,37 @@ func (h Heir) deleteIfAlone(ctx context.Context, cache *redis.Client, locks map[
 	return cache.Del(ctx, slices.Collect(maps.Keys(locks))...).Err()
 }
 
+var takersAge = regexp.MustCompile(` age=(\d+) .* cmd=b?rpop `)
+
+// takersSince returns when the oldest client came that takes from lists. Celery has a connection for that alone, and its claims are as old at most.
+func takersSince(ctx context.Context, cache *redis.Client, nodeUser string) (time.Time, error) {
+	asked, oldest := time.Now(), 0
+	clients, err := cache.ClientList(ctx).Result()
+	for client := range strings.Lines(clients) {
+		if match := takersAge.FindStringSubmatch(client); match != nil && !strings.Contains(client, " user="+nodeUser+" ") {
+			age, _ := strconv.Atoi(match[1])
+			oldest = max(oldest, age+2) // it is in whole seconds, of a clock that lags
+		}
+	}
+	return asked.Add(-time.Duration(oldest) * time.Second), err
+}
+
 // ExpireCeleryClaims backdates the tasks that dead workers held, so that the next worker queues them again as it starts, and not after an hour.
 func (h Heir) ExpireCeleryClaims(ctx context.Context, access cacheconn.Access) (count int, _ error) {
 	const claimTimes, atOnce = "unacked_index", 1000
-	older := &redis.ZRangeBy{Min: "(1", Max: strconv.FormatFloat(float64(h.Made.UnixMilli())/1000, 'f', 3, 64), Count: atOnce}
 	err := eachDatabase(ctx, access, func(cache *redis.Client, _ int) error {
 		if found, err := cache.Exists(ctx, claimTimes).Result(); err != nil || found == 0 {
 			return err
 		} else if alone, err := h.becomesAlone(ctx, cache); err != nil || !alone {
 			return err
 		}
+		since, err := takersSince(ctx, cache, h.NodeUser)
+		if err != nil {
+			return err
+		} else if since.Before(h.Made) {
+			since = h.Made
+		}
+		older := &redis.ZRangeBy{Min: "(1", Max: strconv.FormatFloat(float64(since.UnixMicro())/1e6, 'f', 6, 64), Count: atOnce}
 		for {
 			claims, err := cache.ZRangeByScoreWithScores(ctx, claimTimes, older).Result()
 			if err != nil || len(claims) == 0 {

@@ -275,6 +275,7 @@ func (p *part) start(name app.Part) (err error) {
 func (i *instance) Dial(_ context.Context, name app.Part) (net.Conn, error) { return i.part(name), nil }
 func (*instance) AttendNoise() func()                                       { return func() {} }
 func (*instance) EndSurvey()                                                {}
+func (*instance) EnterRoute(context.Context, string) (func(), error)        { return nil, nil }
 func (*instance) Attend(string) func()                                      { return func() {} }
 func (*instance) Busy(context.Context) string                               { return "" }
 func (i *instance) Kill()                                                   { i.kill() }

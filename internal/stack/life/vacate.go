@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"time"
 
+	"tidewell/internal/app"
 	"tidewell/internal/failpoint"
 )
 
@@ -50,17 +50,12 @@ type eviction struct {
 	dismissed  bool // the guests' time is up
 }
 
-var segmentWithDigit = regexp.MustCompile(`/[^/]*[0-9][^/]*`)
-
-// withoutIDs makes /rooms/17/poll and /rooms/18/poll one route.
-func withoutIDs(route string) string { return segmentWithDigit.ReplaceAllLiteralString(route, "/0") }
-
 func (e *eviction) holds(kind Kind, route string) bool {
 	switch {
 	case kinds[kind].guest:
 		return e.door != open || e.dismissed
 	case e.door == ajar:
-		return e.heldRoutes[withoutIDs(route)]
+		return e.heldRoutes[app.WithoutIDs(route)]
 	}
 	return e.door != open
 }
@@ -223,7 +218,7 @@ func (l *Life) reprieve() {
 	e := l.epoch.eviction
 	for _, v := range l.visits.byID {
 		if v.standing == late {
-			e.heldRoutes[withoutIDs(v.route)] = true
+			e.heldRoutes[app.WithoutIDs(v.route)] = true
 			l.visits.rank(v, slow)
 		}
 	}

@@ -10,6 +10,10 @@ Status: partly fixed. Rank C.
 
 **Cost.** While an old worker ends a long task, for up to 35 s, no other task begins.
 
-**Left.** A task that the old worker took after the new version had begun to boot, since the new server could hold that one itself. And a worker that dies alone and is started again within its version, which the node does not see. Such tasks come back after `visibility_timeout`, and the app stays awake for them.
+**Fixed later.** A claim is no older than its worker's connection for `BRPOP`. So those from before the oldest such connection are backdated too, which covers a task that the old worker took while the new version booted.
+The node also looks each second whether a worker has ended alone, and does the same then.
 
-**Test:** `TestADeployGivesBackWhatTheOldCeleryWorkersHeld` in `internal/host`, whose last check is expected to fail. No test shows the lone worker.
+**Left.** A worker that dies beside an older one. Their claims look alike, and asking the survivor does not help, since it names no task that waits behind a rate limit: that one would run twice.
+Such tasks come back after `visibility_timeout`, and the app stays awake for them.
+
+**Tests** in `internal/host`: `TestADeployGivesBackWhatTheOldCeleryWorkersHeld`, and `TestAWorkerThatDiesAloneGivesBackWhatNoOtherCanHold`, whose last check is expected to fail.
