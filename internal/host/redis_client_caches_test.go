@@ -11,6 +11,8 @@ import (
 	"tidewell/internal/known"
 )
 
+const fewKeys = 10000
+
 // trackingStack has an app that keeps what Redis says in heard, and a cache with so many keys that expire in an hour.
 func trackingStack(t *testing.T, mode string, keys int) *testStack {
 	s := puppetStack(t, Options{})
@@ -58,22 +60,14 @@ func (s *testStack) holdKeys(t *testing.T, count int) {
 	eventually(t, "the keys are read", func() bool { return s.eval(`heard.endsWith("+PONG\r\n")`) == "true" })
 }
 
-func TestAWakeVisitsNoKeysOfALargeCacheAndItsClientsForgetTheirFew(t *testing.T) {
+func TestAClientOfALargeCacheIsNotFloodedWithNotices(t *testing.T) {
 	t.Parallel()
-	s := trackingStack(t, "", 2*fewKeys)
-	require.NoError(t, s.redis("CONFIG", "SET", trackedLimit, 123456).Err())
-	s.holdKeys(t, fewHeld)
-	require.False(t, s.scansOfAWake())
-	eventually(t, "each key is taken back", func() bool { return s.eval(`heard.split("invalidate\r\n*1\r\n").length - 1`) == fmt.Sprint(fewHeld) })
-	require.Contains(t, s.redis("CONFIG", "GET", trackedLimit).String(), "123456")
-}
-
-func TestAClientThatHoldsManyKeysIsNotFloodedWithNotices(t *testing.T) {
-	t.Parallel()
-	s := trackingStack(t, "", 2*fewKeys)
-	s.holdKeys(t, fewHeld+1)
-	require.True(t, s.scansOfAWake())
-	require.Equal(t, "false", s.eval(`heard.includes("invalidate")`))
+	for _, held := range []int{1900, 2001} {
+		s := trackingStack(t, "", 2*fewKeys)
+		s.holdKeys(t, held)
+		require.True(t, s.scansOfAWake())
+		require.Equal(t, "false", s.eval(`heard.includes("invalidate")`))
+	}
 }
 
 func TestAClientKeepsTheLiveKeysOfASmallCacheOverASleep(t *testing.T) {

@@ -51,7 +51,7 @@ func (p Programs) redis(readerPassword, dir string, fixed []pinned.Setting, deni
 		"--hz", "4", // its idle ticks cost more than its wake. A blocked command's timeout is late by up to one
 		"--loglevel", "warning",
 		"--user", RedisReader, "on", ">" + readerPassword, "~*", "+@read", "+client|list", "+function|dump", "+select", "+info", "+acl|cat", "+bgrewriteaof",
-		"+config|get", "+config|set", "&*.celery.pidbox", "+publish", "+brpop", "+del", "+zadd", "+eval", "+client|tracking",
+		"+config|get", "+config|set", "&*.celery.pidbox", "+publish", "+brpop", "+del", "+zadd", "+eval",
 		"--user", "default", "on", "nopass", "~*", "&*", "+@all", "-save", "-bgsave",
 	}, denied...)
 	for _, setting := range fixed {

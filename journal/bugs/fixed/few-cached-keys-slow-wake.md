@@ -15,6 +15,6 @@ With node-redis 5, 600,000 keys and 100 that expired in the sleep, six wakes too
 
 **Not built.** Listing the keys by expiry while the app idles. Any later write outdates the list, each sleep would read all of Redis, and a wake would still visit all that had expired.
 
-**Left.** [Clients that hold many keys, or hear of all](../open/tracking-client-slows-wake.md).
+**Undone,** but for clients that hold no key: [it gave wrong answers](forgetting-is-overtaken.md). The bug is [open again](../open/tracking-client-slows-wake.md).
 
-**Tests.** `TestAWakeVisitsNoKeysOfALargeCacheAndItsClientsForgetTheirFew` and `TestAClientKeepsTheLiveKeysOfASmallCacheOverASleep`.
+**Test.** `TestAClientKeepsTheLiveKeysOfASmallCacheOverASleep`.

@@ -10,4 +10,4 @@ Status: fixed. Rank B.
 
 **Fix.** Clients forget their keys only if they hold at most 2,000, and only at the wake, which then waits for the app to rest. The others get the scan, with notices only for what has expired. The tester's script now finds none valid.
 
-**Test.** `TestAClientThatHoldsManyKeysIsNotFloodedWithNotices`.
+**Test.** `TestAClientOfALargeCacheIsNotFloodedWithNotices`. Later [2,000 proved too many as well](forgetting-is-overtaken.md).
