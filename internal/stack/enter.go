@@ -74,7 +74,7 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 	}
 	if err := m.declineIfBehind(ask.ID); err != nil {
 		return nil, reply{}, err
-	} else if err := m.declineWithoutPostgres(ctx, ask.ID); err != nil {
+	} else if err := m.declineWithoutPostgres(ctx, ask.ID, state); err != nil {
 		return nil, reply{}, err
 	}
 	if ask.Wake == "" {

@@ -76,7 +76,10 @@ type leftTo struct {
 func (l leftTo) Unwrap() []error { return []error{l.error, &group.Behind{Node: l.node}} }
 
 // declineWithoutPostgres leaves the stack to a replica that can run its database. With none up, the app at least runs here.
-func (m *Manager) declineWithoutPostgres(ctx context.Context, id app.ID) error {
+func (m *Manager) declineWithoutPostgres(ctx context.Context, id app.ID, state ledger.State) error {
+	if len(state.Releases) == 0 { // nothing can run yet, and the restore that fills it must end where it began
+		return nil
+	}
 	lack := m.CheckPostgresOn(ctx, id, m.self)
 	if lack == nil {
 		return nil
@@ -87,4 +90,9 @@ func (m *Manager) declineWithoutPostgres(ctx context.Context, id app.ID) error {
 		}
 	}
 	return nil
+}
+
+// LacksPostgres reports whether this node could not run the database that the visit has brought.
+func (v Visit) LacksPostgres() bool {
+	return v.user.manager.lacksPostgres(v.user.ID, v.user.manager.self)
 }

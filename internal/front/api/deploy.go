@@ -168,7 +168,7 @@ func (a *API) deploy(w http.ResponseWriter, call stackCall) error {
 			release, err = deploy()
 		}
 		if err != nil && begun {
-			err = explain(err) // and so final, whatever caused it
+			err = explainFor(w, err) // and so final, whatever caused it
 		} else {
 			err = askToWait(change, err)
 		}

@@ -102,7 +102,7 @@ func (a *API) fork(w http.ResponseWriter, call stackCall) error {
 		if !errors.Is(err, verb.ErrNameTaken) {
 			a.undoCreate(call.Context(), call.id)
 		}
-		return explain(err)
+		return explainFor(w, err)
 	}
 	forked := client.Forked{URL: a.url(call), Origin: describeOrigin(origin), ForOperator: order.ForOperator}
 	if first.Static == "" {
@@ -111,7 +111,7 @@ func (a *API) fork(w http.ResponseWriter, call stackCall) error {
 		forked.Boot = time.Since(began)
 	}
 	if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
-		forked.BootFailure = explain(err).Message
+		forked.BootFailure = explain(explainFor(w, err)).Message
 	}
 	return Answer(w, forked, nil)
 }

@@ -67,7 +67,7 @@ func (a *API) previewRewind(w http.ResponseWriter, call stackCall) error {
 	if _, moved := errors.AsType[*stack.Elsewhere](err); moved {
 		return err
 	} else if err != nil { // a broken cache must not keep a rewind out
-		preview.Uncounted = explain(err).Message
+		preview.Uncounted = explain(explainFor(w, err)).Message
 	}
 	return Answer(w, preview, nil)
 }
@@ -97,7 +97,7 @@ func (a *API) rewind(w http.ResponseWriter, call stackCall) error {
 			err = verb.Boot(call.Context(), a.Stacks, call.id, stack.ToRewind)
 		}
 		if _, moved := errors.AsType[*stack.Elsewhere](err); err != nil && !moved {
-			end.BootFailure = explain(err).Message
+			end.BootFailure = explain(explainFor(w, err)).Message
 		}
 		return end, nil
 	})

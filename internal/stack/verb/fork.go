@@ -54,7 +54,7 @@ func Fork(ctx context.Context, m *stack.Manager, id app.ID, origin ledger.Origin
 	if err != nil {
 		return err
 	}
-	defer v.Leave()
+	defer leaveNewDatabase(ctx, v)
 	done, err := v.BeginChange()
 	if err != nil {
 		return err
@@ -79,6 +79,13 @@ func Fork(ctx context.Context, m *stack.Manager, id app.ID, origin ledger.Origin
 	}
 	failpoint.Hit("fork.committed")
 	return finishFork(ctx, v, adopted)
+}
+
+// leaveNewDatabase ends the epoch on a node that cannot run it, so that the next claim is another replica's.
+func leaveNewDatabase(ctx context.Context, v stack.Visit) {
+	if v.Leave(); v.LacksPostgres() {
+		_ = v.Sleep(ctx, stack.Order{Evict: true}) // or else the boot says what is lacking
+	}
 }
 
 // IsUnfinishedFork reports whether an untouched fork lacks the point with which Fork ends, and is too young to have lost it.

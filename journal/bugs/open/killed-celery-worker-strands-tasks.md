@@ -13,6 +13,8 @@ Status: partly fixed. Rank C.
 **Fixed later.** A claim is no older than its worker's connection for `BRPOP`. So those from before the oldest such connection are backdated too, which covers a task that the old worker took while the new version booted.
 The node also looks each second whether a worker has ended alone, and does the same then.
 
+In some runs of the tester's script 29 of 30 tasks ran. The task that kills the worker had been given back too, and its second kill fell between Celery's taking of a task and its claim, which is Celery's own gap.
+
 **Left.** A worker that dies beside an older one. Their claims look alike, and asking the survivor does not help, since it names no task that waits behind a rate limit: that one would run twice.
 Such tasks come back after `visibility_timeout`, and the app stays awake for them.
 
