@@ -246,8 +246,10 @@ func TestAWorkerThatDiesAloneGivesBackWhatNoOtherCanHold(t *testing.T) {
 	assert.Greater(t, claimed("alive"), 1.0)
 
 	claim("of the younger of two", time.Now())
+	claim("deadly", time.Now().Add(-time.Hour))
 	s.eval(`require("fs").writeFileSync("/tmp/die", "")`)
 	eventually(t, "it has started again", func() bool { return s.Workers()[0].Restarts == 2 })
+	assert.Greater(t, claimed("deadly"), 1.0, "a task that kills its worker is not given back again and again")
 	left := claimed("of the younger of two")
 	known.Bug(t, "killed-celery-worker-strands-tasks", func(t known.T) { assert.InDelta(t, 1, left, 0) })
 }

@@ -60,7 +60,7 @@ func (a *appPart) clearLeftovers(ctx context.Context, proc *process, ofRQ, ofCel
 	}
 	access := in.cache.access(dial)
 	if ofCelery {
-		err = proc.expireCeleryClaims(ctx, access)
+		_, err = proc.expireCeleryClaims(ctx, access)
 	}
 	if err != nil || !ofRQ {
 		return err
@@ -76,7 +76,7 @@ func (p *process) asHeir() queues.Heir {
 	return queues.Heir{Made: p.made, NodeUser: service.RedisReader, PortOwners: p.cell.PortOwners}
 }
 
-func (p *process) expireCeleryClaims(ctx context.Context, access cacheconn.Access) error {
+func (p *process) expireCeleryClaims(ctx context.Context, access cacheconn.Access) (held int, _ error) {
 	heir := p.asHeir()
 	if p.pager != nil { // its processes are older than their wake
 		heir.Made = time.Time{}
@@ -85,12 +85,13 @@ func (p *process) expireCeleryClaims(ctx context.Context, access cacheconn.Acces
 	if held > 0 {
 		p.in.log.Printf("Celery is to queue again the tasks that its last workers held: %d", held)
 	}
-	return err
+	return held, err
 }
 
 // watchCeleryWorkers gives back the tasks of one that dies alone, if it can before that starts again and looks for them.
+// One of them may be what killed it, and each kill can cost a task. So it then pauses for as long as Celery itself would wait.
 func (a *appPart) watchCeleryWorkers(proc *process) {
-	const lookEvery = time.Second
+	const lookEvery, visibilityTimeout = time.Second, time.Hour
 	in := a.in
 	if len(proc.Workers) == 0 || !usesQueue(in.currentRelease(), app.Celery) {
 		return
@@ -102,9 +103,11 @@ func (a *appPart) watchCeleryWorkers(proc *process) {
 		workers, cache := in.Workers(), in.cache.current()
 		if cache != nil && !slices.Equal(workers, seen) && slices.ContainsFunc(workers, hasExited) {
 			bounded, end := context.WithTimeout(ctx, queuesTimeout)
-			_ = proc.expireCeleryClaims(bounded, in.cache.access(cache.dialUnlessFrozen)) // then Celery's own timeout holds
+			held, _ := proc.expireCeleryClaims(bounded, in.cache.access(cache.dialUnlessFrozen)) // then Celery's own timeout holds
 			end()
-			seen = workers
+			if seen = workers; held > 0 {
+				wait.For(ctx, visibilityTimeout)
+			}
 		}
 	}
 }

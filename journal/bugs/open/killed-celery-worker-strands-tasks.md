@@ -13,9 +13,10 @@ Status: partly fixed. Rank C.
 **Fixed later.** A claim is no older than its worker's connection for `BRPOP`. So those from before the oldest such connection are backdated too, which covers a task that the old worker took while the new version booted.
 The node also looks each second whether a worker has ended alone, and does the same then.
 
-In some runs of the tester's script 29 of 30 tasks ran. The task that kills the worker had been given back too, and its second kill fell between Celery's taking of a task and its claim, which is Celery's own gap.
+**What failed.** At first it did so at every death. The tester's task that kills the worker was sometimes given back too, and killed it five times in a row. Each kill can fall between Celery's taking of a task and its claim, and 4 of 30 were lost.
+So the node does it once an hour at most, and such a task gets one early run more.
 
-**Left.** A worker that dies beside an older one. Their claims look alike, and asking the survivor does not help, since it names no task that waits behind a rate limit: that one would run twice.
+**Left.** A worker that dies beside an older one, or again within the hour. The claims of two look alike, and asking the survivor does not help, since it names no task that waits behind a rate limit: that one would run twice.
 Such tasks come back after `visibility_timeout`, and the app stays awake for them.
 
 **Tests** in `internal/host`: `TestADeployGivesBackWhatTheOldCeleryWorkersHeld`, and `TestAWorkerThatDiesAloneGivesBackWhatNoOtherCanHold`, whose last check is expected to fail.
