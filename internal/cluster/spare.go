@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell/internal/cluster/member"
 	"tidewell/internal/cluster/repair"
 	"tidewell/internal/cluster/seats"
 	"tidewell/internal/peer"
@@ -19,13 +21,13 @@ const spareParallel = 64
 
 // Obstacles says, for each group held here that could not do without these nodes for a while, why not.
 func (c *Cluster) Obstacles(ctx context.Context, leaving []peer.ID) []string {
-	held := c.Groups.List()
+	held, view := c.Groups.List(), c.freshSeats(ctx)
 	found := make([]string, len(held))
 	var checks errgroup.Group
 	checks.SetLimit(spareParallel)
 	for i, id := range held {
 		checks.Go(func() error {
-			err := c.canSpare(ctx, id, leaving)
+			err := c.canSpare(ctx, view, id, leaving)
 			if unfit, ok := errors.AsType[*group.Unfit](err); ok {
 				found[i] = fmt.Sprintf("%s: %s %s", repair.NameOf(id), c.Members.Name(unfit.Node), unfit.Why)
 			} else if err != nil && c.Groups.Holds(id) {
@@ -36,6 +38,26 @@ func (c *Cluster) Obstacles(ctx context.Context, leaving []peer.ID) []string {
 	}
 	_ = checks.Wait()
 	return slices.DeleteFunc(found, func(why string) bool { return why == "" })
+}
+
+// freshSeats asks the partners about their disks. Their last probes are seconds old, and not all of them are probed.
+func (c *Cluster) freshSeats(ctx context.Context) seats.View {
+	var loads sync.Map
+	var calls sync.WaitGroup
+	for _, id := range slices.DeleteFunc(c.Partners(), c.IsDown) {
+		calls.Go(func() {
+			if load := c.Members.AskLoad(ctx, id); load != nil {
+				loads.Store(id, *load)
+			}
+		})
+	}
+	calls.Wait()
+	return seats.ViewOf(c.Members, func(id peer.ID) member.Load {
+		if load, answered := loads.Load(id); answered {
+			return load.(member.Load)
+		}
+		return c.Members.LoadOf(id)
+	}, c.room.freeBytes)
 }
 
 // Partners returns the other nodes that the groups held here count on.
@@ -51,12 +73,12 @@ func (c *Cluster) Partners() []peer.ID {
 	return slices.Sorted(maps.Keys(partners))
 }
 
-func (c *Cluster) canSpare(ctx context.Context, id group.ID, leaving []peer.ID) error {
+func (c *Cluster) canSpare(ctx context.Context, view seats.View, id group.ID, leaving []peer.ID) error {
 	members, err := c.Groups.Members(id)
 	if err != nil {
 		return err
 	}
-	if err := c.Seats.CanSpare(members, leaving); err != nil {
+	if err := view.CanSpare(members, leaving); err != nil {
 		return err
 	}
 	return c.Groups.CheckVoters(ctx, id)

@@ -14,6 +14,9 @@ import (
 // reviveGap is the least time between two boots of an app that keeps crashing, if nothing asks for it.
 const reviveGap = 10 * time.Second
 
+// CrashPrefix begins the Failure of an app that had come up.
+const CrashPrefix = "the app has ended: "
+
 // maxOutlived bounds the versions that finish jobs beside the current one, since each has a memory limit of its own.
 const maxOutlived = 2
 
@@ -114,7 +117,7 @@ func (a *appPart) admitWorkers() {
 // noteCrash follows an end of the app that nothing has asked for. The caller holds mu.
 func (a *appPart) noteCrash(fate string) {
 	status := &a.status
-	status.Failure, status.Crashed = "the app has ended: "+fate, [2]time.Time{time.Now(), status.Crashed[0]}
+	status.Failure, status.Crashed = CrashPrefix+fate, [2]time.Time{time.Now(), status.Crashed[0]}
 	a.revive(status.Ready)
 }
 

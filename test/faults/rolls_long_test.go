@@ -28,6 +28,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/client"
+	"tidewell/internal/host"
 	"tidewell/internal/lab/operator"
 	"tidewell/internal/store/group/marks"
 	"tidewell/internal/user/dev"
@@ -168,9 +169,9 @@ func (r *rolled) takeLongestGap() (gap time.Duration) {
 
 func (r *rolled) awaitFragile(via *dev.Node, fails bool) {
 	api := r.API(via)
-	r.Eventually(fmt.Sprint("it is ", fails, " that the fragile app fails"), func() bool {
+	r.Eventually(fmt.Sprint("it is ", fails, " that the fragile app cannot start"), func() bool {
 		status, err := api.Status(r.Context(), "fragile")
-		return err == nil && (fails && status.State == app.Failing || !fails && status.State == app.Awake)
+		return err == nil && (fails && status.State == app.Failing && !strings.HasPrefix(status.Failure, host.CrashPrefix) || !fails && status.State == app.Awake)
 	})
 }
 

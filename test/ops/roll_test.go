@@ -97,6 +97,10 @@ func TestACheckupNamesAnAppThatKeepsCrashingWhileItIsWell(t *testing.T) {
 	require.NoError(t, err)
 	for _, unsteady := range [][]string{nil, {"flaky"}} {
 		c.Get(n, "flaky", "/crash")
+		c.Eventually("it is said to have crashed", func() bool {
+			now, err := api.BriefCheckup(c.Context(), []string{listed[0].ID})
+			return err == nil && slices.Equal(now.Nodes[0].Crashed, []string{"flaky"})
+		})
 		c.Eventually("it is up again", func() bool { return c.Get(n, "flaky", "/").Status == http.StatusOK })
 		now, err := api.BriefCheckup(c.Context(), []string{listed[0].ID})
 		require.NoError(t, err)

@@ -177,11 +177,17 @@ func (l *List) LoadOf(id peer.ID) Load { return l.firstHand(id).load }
 
 // Refresh asks a node for its load ahead of the next probe.
 func (l *List) Refresh(ctx context.Context, id peer.ID) {
+	if load := l.AskLoad(ctx, id); load != nil {
+		l.noteProbe(id, load)
+	}
+}
+
+// AskLoad returns a node's load as it is now, or nil if it is silent or starting.
+func (l *List) AskLoad(ctx context.Context, id peer.ID) *Load {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if theirs, err := peer.CallDirect[status](ctx, l.Peers, id, probeCall, l.statusFor(id)); err == nil && theirs.Load != nil {
-		l.noteProbe(id, theirs.Load)
-	}
+	theirs, _ := peer.CallDirect[status](ctx, l.Peers, id, probeCall, l.statusFor(id))
+	return theirs.Load
 }
 
 func (l *List) describe(ids []peer.ID) []Neighbour {

@@ -41,12 +41,12 @@ type Node struct {
 // View describes any node.
 type View func(peer.ID) Node
 
-// ViewOf goes by a list of members, and by what their probes last said of their disks.
-func ViewOf(list *member.List, ownFreeBytes func() int64) View {
+// ViewOf goes by a list of members, and by what loadOf says of the others' disks.
+func ViewOf(list *member.List, loadOf func(peer.ID) member.Load, ownFreeBytes func() int64) View {
 	return func(id peer.ID) Node {
 		listed, known := list.Get(id)
 		n := Node{Up: known && listed.Health == member.Up, Removed: list.Removed(id), AwayFor: list.AwayFor(id), Level: listed.Level}
-		load := list.LoadOf(id)
+		load := loadOf(id)
 		if id == list.Peers.Self() {
 			load.FreeBytes = ownFreeBytes()
 		}

@@ -19,6 +19,7 @@ import (
 	"tidewell/internal/engine/platform"
 	"tidewell/internal/format"
 	"tidewell/internal/front/client"
+	"tidewell/internal/host"
 	"tidewell/internal/peer"
 )
 
@@ -94,7 +95,9 @@ func (a *API) serveCheckup(ctx context.Context, _ peer.ID, leaving []peer.ID) (c
 	for _, id := range a.Stacks.Held() {
 		c.Apps++
 		if status, err := a.Stacks.Summary(id); err == nil && status.State == app.Failing {
-			c.Failing = append(c.Failing, id.Name())
+			if c.Failing = append(c.Failing, id.Name()); strings.HasPrefix(status.Failure, host.CrashPrefix) {
+				c.Crashed = append(c.Crashed, id.Name())
+			}
 		} else if time.Since(status.Parts[app.Web].Crashed[1]) < unsteadyFor {
 			c.Unsteady = append(c.Unsteady, id.Name())
 		}

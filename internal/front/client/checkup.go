@@ -58,7 +58,8 @@ type NodeCheckup struct {
 	Apps int `json:"apps,omitempty"`
 	// Failing names the failing apps that have a replica on it.
 	Failing []string `json:"failing,omitempty"`
-	// Unsteady names those that are well now, but have crashed twice on it in the last five minutes.
+	// Crashed names those of them that had come up, and Unsteady the apps that are well now, but have crashed twice on it in the last five minutes.
+	Crashed  []string `json:"crashed,omitempty"`
 	Unsteady []string `json:"unsteady,omitempty"`
 }
 

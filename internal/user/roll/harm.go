@@ -39,7 +39,7 @@ func (r *Roll) harmAnywhere(now sight, touched []client.Node) error {
 	fallen := slices.DeleteFunc(slices.Clone(touched), func(n client.Node) bool {
 		return !slices.Contains(now.down, n.ID) || slices.Contains(r.baseline.down, n.ID)
 	})
-	failing, areMany := now.failuresSince(*r.baseline, slices.Collect(maps.Keys(now.ofAll)))
+	failing, areMany := now.failuresSince(*r.baseline, now.nodes())
 	_, areManyOnTouched := now.failuresSince(*r.baseline, ids(touched))
 	var harms []error
 	if len(fallen) > 0 {
@@ -57,35 +57,31 @@ func (r *Roll) harmAnywhere(now sight, touched []client.Node) error {
 }
 
 // failuresSince returns the apps on some nodes that have begun to fail, and whether they are more than usual.
+// One that kept crashing before may go on so, as long as it still comes up.
 func (s sight) failuresSince(then sight, nodes []string) (begun []string, areMany bool) {
-	begun = except(s.failingOn(nodes), then.unwell())
+	failing := func(n client.NodeCheckup) []string { return n.Failing }
+	wasUnsteady := then.apps(then.nodes(), func(n client.NodeCheckup) []string { return n.Unsteady })
+	begun = except(s.apps(nodes, func(n client.NodeCheckup) []string {
+		return slices.DeleteFunc(slices.Clone(n.Failing), func(name string) bool { return wasUnsteady[name] && slices.Contains(n.Crashed, name) })
+	}), then.apps(then.nodes(), failing))
 	usual := usualApps(len(nodes) * s.replicasPerNode() / placement.Copies)
 	if usual == 0 {
 		return begun, len(begun) > 0
 	}
-	ended := except(then.failingOn(nodes), s.failingOn(slices.Collect(maps.Keys(s.ofAll))))
+	ended := except(then.apps(nodes, failing), s.apps(s.nodes(), failing))
 	return begun, len(begun)-len(ended) > usual
 }
 
-// unwell includes the apps that keep crashing, whichever state the look has caught them in.
-func (s sight) unwell() map[string]bool {
-	unwell := map[string]bool{}
-	for _, n := range s.ofAll {
-		for _, name := range slices.Concat(n.Failing, n.Unsteady) {
-			unwell[name] = true
-		}
-	}
-	return unwell
-}
+func (s sight) nodes() []string { return slices.Collect(maps.Keys(s.ofAll)) }
 
-func (s sight) failingOn(nodes []string) map[string]bool {
-	failing := map[string]bool{}
+func (s sight) apps(nodes []string, named func(client.NodeCheckup) []string) map[string]bool {
+	apps := map[string]bool{}
 	for _, id := range nodes {
-		for _, name := range s.ofAll[id].Failing {
-			failing[name] = true
+		for _, name := range named(s.ofAll[id]) {
+			apps[name] = true
 		}
 	}
-	return failing
+	return apps
 }
 
 // replicasPerNode leaves out the nodes that name none, as those of an earlier release do.

@@ -228,11 +228,16 @@ func TestAppsThatFailOnANodeOfAnEarlierTurnStopTheRoll(t *testing.T) {
 	}
 }
 
-func TestAnAppThatKeptCrashingBeforeTheRollDoesNotStopIt(t *testing.T) {
+func TestAnAppThatKeptCrashingBeforeTheRollStopsItOnlyIfItNoLongerStarts(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		f.members[3].next.Unsteady = []string{"flaky"}
-		f.command = func(m *member) error { m.next.Failing, m.next.Unsteady = []string{"flaky"}, nil; return nil }
-		f.requireRoll(Plan{}, all, "")
+		f.command = func(m *member) error {
+			if m.next.Failing, m.next.Unsteady = []string{"flaky"}, nil; m.Name != "n4" {
+				m.next.Crashed = m.next.Failing
+			}
+			return nil
+		}
+		f.requireRoll(Plan{}, "n0 n1 n2 n3 n4", "apps have begun to fail: flaky")
 	})
 }
 

@@ -10,7 +10,7 @@ Status: fixed. Rank C.
 | The same in a zone | None of its thousand nodes was touched | The rest go on, and those left are then tried one by one |
 | A node that is silent to the API's node, or stopping | No turn began anywhere | Only its partners wait, up to one such node in 100 |
 | An app that its owner breaks, or a node that dies long after its turn | It stopped, and repeated the turn | It goes on beside one app in 1,000, net of those that are mended, and one node in 100. It names them at the end, and ends with 1 |
-| An app that crashes by itself again and again, and was up at the first look. A model saw that on five real nodes | It stopped when a look caught the app down | Its home names an app that has crashed twice in five minutes, and that counts as failing before the roll |
+| An app that crashes by itself again and again, and was up at the first look. A model saw that on five real nodes | It stopped when a look caught the app down | Its home names an app that has crashed twice in five minutes, and that may go on crashing as long as it starts. Our first rule excused it altogether, and [a run](../../runs/rolls-meet-faults.md) ended with 0 beside an app that no longer started |
 | One node of a zone whose command fails, or that stays away | The next run rebooted the whole zone again | Those that are back count as done, unless harm has shown |
 | A node that `prepare-reboot` fails on | It stopped there each time | Up to one in 100 are left out, and named |
 
@@ -21,4 +21,4 @@ We weighed comparing the rates on nodes before and after their turn. That has no
 
 **Cost.** Late in a large roll, a command can break up to one app in 1,000 before it is stopped. Turns may leave the order of the names.
 
-**Tests.** Those of `large_test.go` in `internal/user/roll`, with 300 nodes, or `-nodes 3000`. Four of the five failed before; the other shows that a bad command is still stopped. Also `TestAnAppThatKeptCrashingBeforeTheRollDoesNotStopIt`, and `TestACheckupNamesAnAppThatKeepsCrashingWhileItIsWell` in `test/ops`.
+**Tests.** Those of `large_test.go` in `internal/user/roll`, with 300 nodes, or `-nodes 3000`. Four of the five failed before; the other shows that a bad command is still stopped. Also `TestAnAppThatKeptCrashingBeforeTheRollStopsItOnlyIfItNoLongerStarts`, and `TestACheckupNamesAnAppThatKeepsCrashingWhileItIsWell` in `test/ops`.
