@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
+	"tidewell/internal/store/volume"
 	"tidewell/internal/wait"
 )
 
@@ -103,7 +104,7 @@ type diskWatch struct {
 	probes  prober
 	rivals  rivals
 	still   standstill
-	bulk    bool        // the log has been behind by bulkBytes since it was last level
+	bulk    bool        // the log has been behind by a whole batch since it was last level
 	served  atomic.Bool // a pass is done since the last sample
 }
 
@@ -119,7 +120,7 @@ func (s *session) watchDisk() {
 			Stake: home.Serving, Lag: history.lag, Turns: history.turns, Starved: history.starved, Stalled: max(demand.Stalled, s.Tenure().Machine().LongestRead(), s.blockedFor()),
 			Waiting: demand.Waiting, Refused: demand.Refused, OwnWork: m.Pace.IsBusyWithBulk(),
 		}
-		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= bulkBytes)
+		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= volume.SmallBatchBytes)
 		now.Bulk = s.disk.bulk
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
 			now.Delay, now.Pressure = m.Pace.DiskDelay(), m.Pace.Shortage()

@@ -73,7 +73,7 @@ A copy made that early buys nothing for the same reason, so the product waits fo
 | The home's syncs take over 1 s, and the other two replicas' do not | A stack with an open request moves after [about 6 s](../bugs/fixed/stall-after-burst-boots.md), as after a crash. A drain may wait for that disk. |
 | The home's disk is outpaced: it does under about 700 IOPS, and another replica's is four times quicker | It offers wakes to their standbys, and withdraws a claim that takes 200 ms. Either way the stack wakes from its images. |
 | An awake stack's disk is outpaced, or its commits lag 15 ms behind both other replicas' | The stack moves after about 4 s, as after a crash, if its requests queue for the disk or are refused. A lone slow request is left to finish. |
-| The lag is of 1 MiB or more, as in an import | It [does not count](../bugs/fixed/equal-disks-move-stack.md) while the other disks are slow too. Without a crowd, a step must take 7 s. |
+| The lag is of 256 KiB or more, as in an import | It [does not count](../bugs/fixed/equal-disks-move-stack.md) while the other disks are slow too. Without a crowd, a step must take 7 s. |
 | The node's own build or chores keep its disk busy | A stack [stays](../bugs/fixed/build-evicts-neighbours.md) unless one step takes 10 s. |
 | A node is drained whose disk is outpaced | Requests wait for the stack to be saved and copied. They once waited only 2 s, which [emptied caches with no fault](../bugs/open/starved-hand-over-refuses.md#fixed-a-planned-step-no-longer-judges-its-disk). |
 | The disk is outpaced as an idle sleep ends | A request waits 2 s for the clean-up, and then the stack boots elsewhere. |

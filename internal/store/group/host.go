@@ -36,10 +36,12 @@ type Host struct {
 	work   sync.WaitGroup // the slots' jobs, and copies being fetched
 
 	copyTurns, diffTurns, crampedTurn chan struct{} // hold a token for each fetch
+	bulkTurns                         chan struct{} // and for each large write of a log
 	forksChanged                      chan struct{}
 
-	held     atomic.Int64 // slots that are on disk
-	logBytes atomic.Int64 // see noteHeld
+	held      atomic.Int64 // slots that are on disk
+	logBytes  atomic.Int64 // see noteHeld
+	largeLogs atomic.Int64 // how many of them hold leastShareBytes
 
 	mu     sync.Mutex
 	slots  map[ID]*slot // never shrinks: a group that is gone leaves a tombstone
@@ -66,7 +68,7 @@ func NewHost(opts Options) (*Host, error) {
 	h.trips = trips{clock: opts.Scheduler, began: opts.Scheduler.Now(), links: map[peer.ID]link{}}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.copyTurns, h.diffTurns = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
-	h.crampedTurn = make(chan struct{}, 1)
+	h.crampedTurn, h.bulkTurns = make(chan struct{}, 1), make(chan struct{}, bulkWritesAtOnce)
 	h.forksChanged = make(chan struct{}, 1)
 	h.surveys = surveys{host: h, open: map[uint64]*survey{}, lastRound: opts.Seed >> 1}
 	h.checks = checks{host: h, pending: map[ID]*check{}, lives: map[peer.ID]uint64{}, unanswered: map[peer.ID]time.Time{}}

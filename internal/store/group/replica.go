@@ -96,7 +96,7 @@ func (r *replica) run(call func(*core.Core)) bool {
 		s.host.send(outbox[i].To, &outbox[i].Message)
 	}
 	clear(outbox)
-	r.core.SetCrowded(r.noteHeld(r.core.HeldBytes()) > crowdedLogBytes)
+	r.core.SetShare(r.noteHeld(r.core.HeldBytes()))
 	r.startWork()
 	notices := r.core.Notices()
 	if tail := notices.Overruled; len(tail) > 0 {
@@ -117,14 +117,25 @@ func (r *replica) run(call func(*core.Core)) bool {
 	return true
 }
 
-// crowdedLogBytes is more than one group holds in an import. Each group's own bounds would add up without limit.
-const crowdedLogBytes = 96 << 20
+const (
+	// crowdedLogBytes is what one group holds in an import. Each group's own bounds would add up without limit.
+	crowdedLogBytes = 64 << 20
+	// leastShareBytes is one batch. A log that holds less takes no share.
+	leastShareBytes = 1 << 20
+)
 
-// noteHeld returns what all of the node's logs hold in memory. The caller holds slot.mu.
-func (r *replica) noteHeld(bytes int) int64 {
-	grown := bytes - r.heldBytes
-	r.heldBytes = bytes
-	return r.slot.host.logBytes.Add(int64(grown))
+// noteHeld returns this log's share of the node's memory, or zero if there is plenty. The caller holds slot.mu.
+func (r *replica) noteHeld(bytes int) (shareBytes int) {
+	h, before := r.slot.host, r.heldBytes
+	if r.heldBytes = bytes; before < leastShareBytes && bytes >= leastShareBytes {
+		h.largeLogs.Add(1)
+	} else if bytes < leastShareBytes && before >= leastShareBytes {
+		h.largeLogs.Add(-1)
+	}
+	if h.logBytes.Add(int64(bytes-before)) <= crowdedLogBytes {
+		return 0
+	}
+	return max(crowdedLogBytes/2/max(2*int(h.largeLogs.Load())-1, 1), leastShareBytes)
 }
 
 // contain, when deferred, keeps a broken invariant in one group from ending every stack on the node.
@@ -202,6 +213,7 @@ func annotate(step string, err error) error {
 func (r *replica) write(write core.Write) {
 	for more := true; more; {
 		var err error
+		done := r.slot.host.awaitTurnToWrite(r.ctx, &write.Contents)
 		switch {
 		case write.Whole:
 			err = r.log.Rewrite(write.Contents, write.Shrink)
@@ -210,7 +222,7 @@ func (r *replica) write(write core.Write) {
 		default:
 			err = r.log.Append(write.Contents)
 		}
-		if err == nil {
+		if done(); err == nil {
 			r.written(&write)
 		}
 		more = false

@@ -79,7 +79,7 @@ func TestWritersWaitForRoomInTheOverlay(t *testing.T) {
 }
 
 func TestAllMountsShareOneBoundOnTheirOverlays(t *testing.T) {
-	const writers = 6
+	const writers, allOverlaysBytes = 6, 2 * maxOverlayBytes
 	content, done := randomBytes(maxOverlayBytes), make(chan error, writers)
 	var all []*fixture
 	for range writers {
@@ -95,8 +95,8 @@ func TestAllMountsShareOneBoundOnTheirOverlays(t *testing.T) {
 		}
 		return sum
 	}
-	require.Eventually(t, func() bool { return waiting() >= allOverlaysBytes*7/8 }, patience, poll)
-	require.Never(t, func() bool { return waiting() > allOverlaysBytes+writers*3*fullBatchBytes }, 500*time.Millisecond, poll)
+	require.Eventually(t, func() bool { return bulkWriters.Load() >= writers }, patience, poll)
+	require.Never(t, func() bool { return waiting() > allOverlaysBytes+writers*fullBatchBytes }, 500*time.Millisecond, poll)
 	newFixture(t).write("beside", content) // those stalled logs hold no other up
 	for _, f := range all {
 		f.log.hold(false)

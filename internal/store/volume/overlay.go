@@ -15,8 +15,8 @@ import (
 const (
 	// maxOverlayBytes bounds what is appended and not yet applied. Writers wait beyond it.
 	maxOverlayBytes = 16 << 20
-	// allOverlaysBytes is the same for all mounts together. Beyond it each may still have one batch on its way, so that none waits for another's log.
-	allOverlaysBytes = 2 * maxOverlayBytes
+	// SmallBatchBytes may always be on their way, so that no mount waits for another's log.
+	SmallBatchBytes = maxRequestBytes
 	// maxBatchInodes bounds the attributes that closing a batch adds to it.
 	maxBatchInodes = 4096
 	// unsyncedDelay is how long data and names that nobody syncs stay out of the log.
@@ -25,8 +25,8 @@ const (
 	pendingBlockBytes = 64
 )
 
-// allSentBytes is the sum of the working mounts' sentBytes.
-var allSentBytes atomic.Int64
+// bulkWriters counts the working mounts that have SmallBatchBytes on their way.
+var bulkWriters atomic.Int64
 
 type batch struct {
 	number     uint64
@@ -111,13 +111,24 @@ func (f *fileSystem) fail(cause error) {
 }
 
 func (f *fileSystem) countSent(bytes int) {
-	f.sentBytes += bytes
-	allSentBytes.Add(int64(bytes))
+	wasBulk := f.sentBytes >= SmallBatchBytes
+	if f.sentBytes += bytes; !wasBulk && f.sentBytes >= SmallBatchBytes {
+		bulkWriters.Add(1)
+	} else if wasBulk && f.sentBytes < SmallBatchBytes {
+		bulkWriters.Add(-1)
+	}
 }
 
-func (f *fileSystem) isOverlayFull() bool {
-	return f.sentBytes >= maxOverlayBytes || f.sentBytes >= fullBatchBytes && allSentBytes.Load() >= allOverlaysBytes
+// overlayShare is what each mount may have on its way. That is held several times, and is ahead of every
+// other stack's commits. Many writers keep the disks busy with half as much as a lone one needs.
+func overlayShare() int {
+	return max(maxOverlayBytes/max(2*int(bulkWriters.Load())-1, 1), SmallBatchBytes)
 }
+
+// batchBytes is the size at which a batch is closed.
+func batchBytes() int { return min(max(overlayShare()/2, SmallBatchBytes), fullBatchBytes) }
+
+func (f *fileSystem) isOverlayFull() bool { return f.sentBytes >= overlayShare() }
 
 // lose is fail for a mount that can no longer keep what programs were told, so they must end too.
 // The caller may hold the lock. No batch is appended once it has returned.
@@ -178,7 +189,7 @@ func (f *fileSystem) record(n *node, o op) {
 func (f *fileSystem) reserve(bytes int) {
 	bytes += bytes/128 + 256 // for the operations' fields and the attributes
 	if len(f.open.ops) > maxRequestBytes/4 && cap(f.open.ops)-len(f.open.ops) < bytes {
-		bytes = fullBatchBytes + maxRequestBytes + blockBytes - len(f.open.ops)
+		bytes = max(bytes, batchBytes()+maxRequestBytes+blockBytes-len(f.open.ops))
 	}
 	f.open.ops = slices.Grow(f.open.ops, max(bytes, 0))
 }
@@ -223,7 +234,7 @@ func (f *fileSystem) putEntry(dir *node, name string, e entry) {
 // endChange follows each whole change, so that a batch never holds half of one.
 func (f *fileSystem) endChange() {
 	switch {
-	case f.open.bytes() >= fullBatchBytes || len(f.open.nodes) >= maxBatchInodes:
+	case f.open.bytes() >= batchBytes() || len(f.open.nodes) >= maxBatchInodes:
 		f.send()
 	case f.timer == nil && len(f.open.nodes) > 0 && f.open.bytes() > 0:
 		f.timer = time.AfterFunc(unsyncedDelay, func() {

@@ -105,7 +105,7 @@ type Core struct {
 
 	now, activeAt time.Time
 	pinned        bool
-	crowded       bool
+	shareBytes    int
 	floor         uint64 // every member has the log up to here
 
 	leader       peer.ID

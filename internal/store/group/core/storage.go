@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -193,15 +194,10 @@ func (c *Core) Applied(records []Record, machineIndex uint64) {
 // HeldBytes returns the size of the log in memory.
 func (c *Core) HeldBytes() int { return c.log.bytesBetween(c.log.base(), c.log.last().Index) }
 
-// SetCrowded says whether the node's logs together hold too much. This one then keeps a quarter of what it would.
-func (c *Core) SetCrowded(is bool) { c.crowded = is }
+// SetShare bounds what this log holds since its checkpoint, and again what it keeps for followers, while the node's logs together hold much. Zero is no bound.
+func (c *Core) SetShare(bytes int) { c.shareBytes = bytes }
 
-func (c *Core) share(bytes int) int {
-	if c.crowded {
-		return bytes / 4
-	}
-	return bytes
-}
+func (c *Core) share(bytes int) int { return min(bytes, cmp.Or(c.shareBytes, bytes)) }
 
 func (c *Core) checkpointDue() bool {
 	unsaved := c.log.bytesBetween(c.state.Checkpoint, c.applies.index)
@@ -227,7 +223,7 @@ func (c *Core) Checkpointed() {
 	c.state.Checkpoint, c.state.LastRecord = covered.Checkpoint, covered.LastRecord
 	c.applies.checkpointing = nil
 	c.writes.rewrite, c.writes.appended = true, true
-	retainBytes := c.share(8 * c.cfg.RetainBytes)
+	retainBytes := max(c.share(8*c.cfg.RetainBytes), c.cfg.RetainBytes) // with less, a follower that keeps up would need diffs
 	if c.copies > 0 || c.now.Sub(c.copiedAt) < installTime {
 		retainBytes = 64 * c.cfg.RetainBytes
 	}
