@@ -19,6 +19,17 @@ func TestMappingsFromBeforeAndAfterASleepMoveOneByOne(t *testing.T) {
 	known.Bug(t, "mremap-after-wake", func(t known.T) { require.Equal(t, "joined, ok", answer) })
 }
 
+func TestAMoveOfMappingsFromBeforeAndAfterASleepLosesNoByte(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "unpromised")
+	require.Equal(t, "together, ok", boot(t, program, "move").Ask(""), "without a sleep")
+	s := boot(t, program, "move")
+	s.cycleOffTheClock()
+	answer := s.Ask("")
+	require.Contains(t, []string{"together, ok", "apart, ok"}, answer)
+	known.Race(t, "mremap-after-wake", func(t known.T) { require.Equal(t, "together, ok", answer) }) // from Linux 6.17
+}
+
 func TestAForkDuringADiscardFindsEachPageOldOrEmpty(t *testing.T) {
 	t.Parallel()
 	requireOkWithAndWithoutASleep(t, compile(t, "unpromised"), "discard")

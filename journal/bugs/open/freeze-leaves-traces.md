@@ -15,6 +15,9 @@ The first version stayed with any thread that had not stopped. But a thread in a
 
 **Attempts.** That design has the trials: without the pinning, 82 of 16,494 stops cut a write, which is worse. The first cannot be mended afterwards, since the node's mask has replaced the thread's choice without a trace.
 
+**A cpuset in place of the mask** would leave the thread's choice alone, as Linux 6.2 and later remember it. We narrowed one to a single processor and widened it again, 2,000 times, beside a thread that kept choosing.
+113,352 of its 2.7 million calls failed with `EINVAL`, since a choice must meet the cpuset, and each hold took 270 µs. That is far worse than one lost choice in 6,500 freezes.
+
 `TestAFreezeThatIsGivenUpFailsNoCallOfAThreadThatStayedBlocked` shows the fix.
 
 **Plain Linux does nearly the same.** `SIGSTOP` cut a write at 65,536 of 200,000 bytes, and gave `EINTR`. The lost choice of processors has no such twin, but changes only where a thread runs.

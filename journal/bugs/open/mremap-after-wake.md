@@ -34,9 +34,26 @@ Allocators make those calls all the time, so that would stall ordinary apps to m
 
 Only the last is new. It would lose other threads' writes unless they were stopped, which [fails their waits](fork-splits-discard.md), and each `mremap` would have to be held, which [a signal can fail](../fixed/held-calls-interrupted.md).
 
+**A fix for the half-made move, which we built and dropped.** The filter held each `MREMAP_FIXED` call of unchanged size. If the range was only partly registered, the pager loaded it, unregistered it and let the call go on.
+The whole range then moved, in whole and in paged wakes. But all such calls must be held, since a filter cannot see mappings. Of 5,000 ordinary moves of one mapping, under a timer whose handler lacks `SA_RESTART`:
+
+| The timer's period | Failed with the hold, in three runs | Failed now |
+|---|---|---|
+| 10 ms | 7 to 11 | 0 |
+| 1 ms | 64 to 86 | 0 |
+| 100 µs | 646 to 874 | 0 |
+
+`TestALargeProcessForksAndRemapsAsIfItHadNotSlept` failed 10 times of 10. That is [a fixed bug](../fixed/held-calls-interrupted.md) brought back, for far more programs than move two mappings at once.
+
+**Why nothing else can stop it.** The kernel moves the new part before it looks at the old one, and sends no event before the call, nor after it unless the target was registered. So only a filter is in time, and it has four verdicts besides letting the call pass.
+An error would fail every fixed move, a hold is the above, `SIGSYS` kills a thread that has blocked it, and a tracer makes ignored signals end other waits.
+
+**No userfaultfd at all** would cure both halves for a process that is loaded whole, which has one only to note its writes. Each save would then compare all its pages: with 64 MB that took 33 to 52 ms, against 13 to 36.
+Every app would pay that at each sleep, and the same program would still fail whenever a busy node paged it. So we did not build it. Soft-dirty bits need no userfaultfd, but our kernel lacks them.
+
 **Why it is still open.** Linux never promises to join mappings, and gives the same `EFAULT` in a forked child. Loading all memory and then unregistering it cures this, but with a heap of 256 MB that wake took 500 ms against 40 to 90.
 We added no setting for it: few could know that they need it.
 
 **Plain Linux does the same.** A forked child gets the same `EFAULT`, which mremap(2) allows for mappings of different types.
 
-**Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping` and `TestMappingsFromBeforeAndAfterASleepMoveOneByOne`. The last assertion of the second is expected to fail.
+**Tests.** `TestARangeThatIsOpenedUpAcrossASleepIsOneMapping` and `TestMappingsFromBeforeAndAfterASleepMoveOneByOne`. The last assertion of the second is expected to fail, and from Linux 6.17 so is that of `TestAMoveOfMappingsFromBeforeAndAfterASleepLosesNoByte`.

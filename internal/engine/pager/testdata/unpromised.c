@@ -1,6 +1,6 @@
 // After a line of input, does what lazy memory may answer otherwise than plain memory, and checks all that Linux promises of it.
 //
-//	unpromised join|discard|discard-whole
+//	unpromised join|move|discard|discard-whole
 #define _GNU_SOURCE
 #include <errno.h>
 #include <pthread.h>
@@ -28,6 +28,16 @@ static void join(void) {
 		mremap(range + HALF, HALF, HALF, MREMAP_MAYMOVE | MREMAP_FIXED, grown + HALF);
 	}
 	dprintf(1, is_all(grown, HALF, 1) && is_all(grown + HALF, HALF, 2) && is_all(grown + 2 * HALF, HALF, 0) ? "ok\n" : "wrong\n");
+}
+
+// Moves a range of which the first half is mapped after the line, and says where its halves are then.
+static void move(void) {
+	char *range = memset(mmap(NULL, 2 * HALF, OPEN, PRIVATE, -1, 0), 1, 2 * HALF), *to = (char *)0x310000000000;
+	await_line();
+	memset(mmap(range, HALF, OPEN, PRIVATE | MAP_FIXED, -1, 0), 2, HALF);
+	mremap(range, 2 * HALF, 2 * HALF, MREMAP_MAYMOVE | MREMAP_FIXED, to);
+	char *first = msync(to, HALF, MS_ASYNC) ? range : to, *second = msync(to + HALF, HALF, MS_ASYNC) ? range : to;
+	dprintf(1, "%s, %s\n", first == second ? "together" : "apart", is_all(first, HALF, 2) && is_all(second + HALF, HALF, 1) ? "ok" : "wrong");
 }
 
 static char (*ranges)[PAGES][PAGE];
@@ -59,6 +69,6 @@ static void discard(void) {
 
 int main(int argc, char **argv) {
 	wants_whole = !strcmp(argv[1], "discard-whole");
-	strcmp(argv[1], "join") ? discard() : join();
+	!strcmp(argv[1], "join") ? join() : !strcmp(argv[1], "move") ? move() : discard();
 	pause();
 }
