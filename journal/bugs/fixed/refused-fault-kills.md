@@ -6,8 +6,9 @@ A lead of a tester, a model, from reading [the change that serves faults unread]
 
 **Cause.** The kernel logs a fault before it checks the page's protection. So a worker took a touch of a guard page for a fault to serve, and ended the tree when no copy of the page was sound.
 
-**Fix.** A failure to serve an unread fault ends nothing. If the thread does wait for that page, its message is still there, and is served or fails as any other.
+**Fix.** A failure to serve an unread fault ends the tree only if the next message is that fault. If it comes later, it is served or fails as any other.
+Our first version just dropped the failure, and so asked the standby once more for a page that was needed. `TestADamagedPageIsNotAskedForAgainWithEachOfItsNeighbours` then failed in 29 runs of 80.
 
-**Cost.** A page that is needed and lost may be asked of the standby twice before the part ends.
+**Cost.** None, but where a read has failed.
 
 **Test.** `TestADamagedPageThatAThreadWasRefusedKillsNobody`.
