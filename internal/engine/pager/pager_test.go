@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -203,6 +205,34 @@ func TestADamagedPageComesFromTheOtherCopy(t *testing.T) {
 		}
 	}))
 	s.do("scan", 0, heapPages)
+}
+
+func TestADamagedPageIsAskedForAgainWhileTheStandbyIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{true, false} {
+		s, standby := bootHeap(t), t.TempDir()
+		s.Sleep()
+		require.NoError(t, os.CopyFS(standby, os.DirFS(s.Dir)))
+		s.damageHeap()
+		var scans atomic.Bool
+		var failed sync.Map // by block, how often
+		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) {
+			o.Image.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
+				count, _ := failed.LoadOrStore(id, new(atomic.Int32))
+				if scans.Load() && (count.(*atomic.Int32).Add(1) <= 4 || !returns) {
+					return nil, image.ErrUnanswered
+				}
+				return image.ReadBlock(ctx, standby, ref, id)
+			}
+		}))
+		if scans.Store(true); returns {
+			s.do("scan", 0, heapPages)
+			continue
+		}
+		s.Send(fmt.Sprint("scan 0 ", heapPages))
+		<-s.Init.Done()
+		require.ErrorIs(t, s.Pager.Err(), image.ErrUnusable)
+	}
 }
 
 const nodeFolderEnv = "TIDEWELL_TEST_NODE_FOLDER"

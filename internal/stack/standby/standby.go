@@ -267,22 +267,37 @@ func (c *Copier) Compact(ctx context.Context, id app.ID, sealed host.Sealed) err
 
 // FetchBlock gets one block of an image from whichever other node has it.
 func (c *Copier) FetchBlock(ctx context.Context, id app.ID, part app.Part, ref image.Ref, block image.BlockID, from []peer.ID) ([]byte, error) {
-	return AskOthers(ctx, c.Peers, from, blockCall, imageName{ID: id, Part: part, Ref: ref, Block: block})
+	found, err := AskOthers(ctx, c.Peers, from, blockCall, imageName{ID: id, Part: part, Ref: ref, Block: block})
+	if errors.Is(err, peer.ErrUnreachable) {
+		err = errors.Join(image.ErrUnanswered, err)
+	}
+	return found, err
 }
 
 // AskOthers makes a call on each of the nodes but this one, and returns the first
-// bytes that any sends back.
+// bytes that any sends back. It asks all at once, since one may hang.
 func AskOthers(ctx context.Context, peers *peer.Transport, nodes []peer.ID, call string, request any) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		block []byte
+		err   error
+	}
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node peer.ID) bool { return node == peers.Self() })
+	answers := make(chan answer, len(others))
+	for _, node := range others {
+		go func() {
+			block, err := peer.Call[[]byte](ctx, peers, node, call, request)
+			answers <- answer{block, err}
+		}()
+	}
 	failures := errors.New("no other replica has the block")
-	for _, node := range nodes {
-		if node == peers.Self() {
-			continue
+	for range others {
+		a := <-answers
+		if a.err == nil {
+			return a.block, nil
 		}
-		block, err := peer.Call[[]byte](ctx, peers, node, call, request)
-		if err == nil {
-			return block, nil
-		}
-		failures = errors.Join(failures, err)
+		failures = errors.Join(failures, a.err)
 	}
 	return nil, failures
 }

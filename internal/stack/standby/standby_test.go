@@ -1,7 +1,9 @@
 package standby
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -140,4 +142,30 @@ func TestAnImageThatCannotBeOpenedJustNowIsNotUnusable(t *testing.T) {
 	err = image.ReadStream(t.Context(), dir, ref, io.Discard, image.Options{})
 	require.ErrorIs(t, err, syscall.EMFILE)
 	require.NotErrorIs(t, err, image.ErrUnusable)
+}
+
+func TestAReplicaThatHangsKeepsNoOthersBlockBack(t *testing.T) {
+	nodes := peertest.New(t, 3)
+	peer.Handle(nodes[1], blockCall, func(ctx context.Context, _ peer.ID, _ string) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	peer.Handle(nodes[2], blockCall, func(context.Context, peer.ID, string) ([]byte, error) { return []byte("block"), nil })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	block, err := AskOthers(ctx, nodes[0], []peer.ID{1, 2, 3}, blockCall, "")
+	require.NoError(t, err)
+	require.Equal(t, "block", string(block))
+}
+
+func TestABlockMayYetComeOnlyWhileAReplicaIsOutOfReach(t *testing.T) {
+	copiers := newCopiers(t)
+	fetch := func() error {
+		_, err := copiers[0].FetchBlock(t.Context(), "shop", app.Web, image.Ref{}, 1, []peer.ID{1, 2, 3})
+		require.Error(t, err)
+		return err
+	}
+	require.NotErrorIs(t, fetch(), image.ErrUnanswered)
+	copiers[2].Peers.Close()
+	require.Eventually(t, func() bool { return errors.Is(fetch(), image.ErrUnanswered) }, time.Minute, time.Millisecond)
 }
