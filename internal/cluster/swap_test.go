@@ -13,6 +13,7 @@ import (
 	"tidewell/internal/app"
 	"tidewell/internal/cluster/directory"
 	"tidewell/internal/cluster/repair"
+	"tidewell/internal/format"
 	"tidewell/internal/peer"
 	"tidewell/internal/store/group"
 	"tidewell/internal/wait"
@@ -37,6 +38,36 @@ func TestAZoneThatCrashesAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
 	mover.stop()
 	nodes[3].stop()
 	require.NoError(t, nodes[1].lead(shop.ID, func(ctx context.Context, g *group.Handle) error { return g.Confirm(ctx) }))
+}
+
+func TestBesideAnEarlierReleaseAZoneThatStopsAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
+	for name, first := range map[string]int{"the mover leaves": 0, "the successor leaves": 3} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newZones(t, "abca")
+			nodes[2].cfg.Level = format.Seven
+			var handOvers atomic.Int64
+			nodes[0].cfg.Hooks.Leave = func(ctx context.Context, _ app.ID, _ peer.ID, _ uint64, swap func() error) error {
+				if handOvers.Add(1) == 1 {
+					<-ctx.Done()
+					return ctx.Err()
+				}
+				return swap()
+			}
+			start(nodes...)
+			shop := deployOn("shop", nodes[:3]...)
+			require.NoError(t, nodes[0].Members.SetDraining(true))
+			eventually(t, func(c *assert.CollectT) {
+				members, _ := nodes[first].Groups.Members(directory.GroupID(shop.ID))
+				require.Len(c, members.Voters, 4)
+				require.Empty(c, members.Leaving)
+				require.Positive(c, handOvers.Load())
+			})
+			nodes[first].Repair.EndMovesBeforeStop(t.Context())
+			nodes[0].stop()
+			nodes[3].stop()
+			nodes[1].write(shop.ID, "without the zone")
+		})
+	}
 }
 
 func TestTwoDrainsOfAnAppsReplicasHandOverInTurn(t *testing.T) {

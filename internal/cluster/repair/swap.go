@@ -21,6 +21,8 @@ const (
 	leavesCall = "repair.leaves"
 	// swapTries allows for the claim of the stack's next home, which takes the lead.
 	swapTries = 3
+	// swapTicks bounds the hold for a successor that has fallen behind since its training.
+	swapTicks = 15
 )
 
 // leave returns the members as they last were, also after an error.
@@ -57,6 +59,8 @@ func (r *Repairer) knowSwaps(members group.Members, successor peer.ID) bool {
 
 // swap holds only among the members of the hand-over. After any other change the stack may run here again.
 func (r *Repairer) swap(ctx context.Context, id group.ID, members group.Members, successor peer.ID) (group.Members, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.ticks(swapTicks))
+	defer cancel()
 	req := changeRequest{Group: id, Voters: members.Voters, Index: members.Index, Change: change{Old: r.self, Fresh: successor}}
 	for try := 1; ; try++ {
 		after, err := r.changeAtLeader(ctx, req)
