@@ -79,7 +79,11 @@ func (n *node) handOver(ctx context.Context, id app.ID, successor peer.ID, membe
 		if err := n.bequeathLogs(ctx, id, successor); err != nil {
 			return err
 		}
-		return swap()
+		err := swap()
+		if errors.Is(err, repair.ErrMayHaveLeft) {
+			return stack.Unsettled{Err: err}
+		}
+		return err
 	}})
 	if errors.Is(err, stack.ErrInUse) {
 		return repair.ErrInUse

@@ -38,6 +38,12 @@ type Succession struct {
 	Swap func() error
 }
 
+// Unsettled is the failure of a Swap that may yet take effect. The stack stays away, since it would lose its memory here.
+type Unsettled struct{ Err error }
+
+func (u Unsettled) Error() string { return u.Err.Error() }
+func (u Unsettled) Unwrap() error { return u.Err }
+
 // Cede is HandOver before the loss of this node's replica.
 func (m *Manager) Cede(ctx context.Context, id app.ID, s Succession) error {
 	how := life.Order{Force: life.Insist, Draft: true, Members: s.Members}
@@ -50,7 +56,7 @@ func (m *Manager) Cede(ctx context.Context, id app.ID, s Succession) error {
 		how = life.Order{Force: life.IfAsleep, Members: s.Members}
 	}
 	order, err := m.keepAway(ctx, id, s.To, how, s.Swap)
-	if err == nil {
+	if err == nil || errors.As(err, new(Unsettled)) {
 		context.AfterFunc(ctx, func() { order.resident.tell(life.DrainEnded{Order: order.id}) })
 	}
 	return err
@@ -109,9 +115,9 @@ func (m *Manager) keepAway(ctx context.Context, id app.ID, to peer.ID, how life.
 	if err == nil && swap != nil {
 		if m.phase(id) != life.Copying {
 			err = life.ErrTakenBack
-		} else if err = swap(); err == nil {
+		} else if err = swap(); err == nil || errors.As(err, new(Unsettled)) {
 			r.tell(life.Copied{Order: order.id})
-			return order, nil // the order may have gone with the replica
+			return order, err // the order may have gone with the replica
 		}
 	}
 	r.tell(life.Copied{Order: order.id, Err: err})

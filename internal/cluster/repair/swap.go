@@ -25,6 +25,9 @@ const (
 	swapTicks = 15
 )
 
+// ErrMayHaveLeft comes with the failure of a swap that may yet take effect, or has.
+var ErrMayHaveLeft = errors.New("this node may have lost its vote")
+
 // leave returns the members as they last were, also after an error.
 func (r *Repairer) leave(ctx context.Context, id group.ID, members group.Members, successor peer.ID) (_ group.Members, err error) {
 	if !slices.Contains(members.Voters, successor) {
@@ -59,15 +62,26 @@ func (r *Repairer) knowSwaps(members group.Members, successor peer.ID) bool {
 
 // swap holds only among the members of the hand-over. After any other change the stack may run here again.
 func (r *Repairer) swap(ctx context.Context, id group.ID, members group.Members, successor peer.ID) (group.Members, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.ticks(swapTicks))
+	trying, cancel := context.WithTimeout(ctx, r.ticks(swapTicks))
 	defer cancel()
 	req := changeRequest{Group: id, Voters: members.Voters, Index: members.Index, Change: change{Old: r.self, Fresh: successor}}
-	for try := 1; ; try++ {
-		after, err := r.changeAtLeader(ctx, req)
-		if err == nil || try == swapTries || errors.Is(err, errOutdated) || !wait.For(ctx, r.ticks(try)/50) {
-			return after, err
-		}
+	after, err := r.changeAtLeader(trying, req)
+	for try := 1; err != nil && try < swapTries && !errors.Is(err, errOutdated) && wait.For(trying, r.ticks(try)/50); try++ {
+		after, err = r.changeAtLeader(trying, req)
 	}
+	if err != nil && !r.stillVotes(ctx, id, members) {
+		err = fmt.Errorf("%w: %w", ErrMayHaveLeft, err)
+	}
+	return after, err
+}
+
+// stillVotes follows a change that has failed, and yet may be in the log. One that changes nothing ends after that.
+func (r *Repairer) stillVotes(ctx context.Context, id group.ID, members group.Members) bool {
+	ctx, cancel := context.WithTimeout(ctx, leadTimeout)
+	defer cancel()
+	stays := members.Voters[(slices.Index(members.Voters, r.self)+1)%len(members.Voters)]
+	after, err := r.changeAtLeader(ctx, changeRequest{Group: id, Voters: members.Voters, Change: change{Fresh: stays}})
+	return err == nil && slices.Equal(after.Voters, members.Voters)
 }
 
 // upsetsMove says that the job could take the learner which another voter is handing over to.

@@ -318,6 +318,13 @@ func (l *plannedRun) swap(ctx context.Context, p caller, members group.Members, 
 			}
 			return g.Replace(ctx, p.ID, successor)
 		})
+		if err != nil {
+			stays := members.Voters[(slices.Index(members.Voters, p.ID)+1)%len(members.Voters)]
+			after, unknown := l.changeAtLeader(ctx, p, members, func(ctx context.Context, g *group.Handle) error { return g.Replace(ctx, 0, stays) })
+			if unknown != nil || !slices.Equal(after.Voters, members.Voters) {
+				return stack.Unsettled{Err: err}
+			}
+		}
 		return err
 	}})
 }

@@ -84,3 +84,13 @@ func TestAHomeWhoseSwapFailsWakesItsImagesItself(t *testing.T) {
 		})
 	}
 }
+
+func TestAHomeWhoseSwapMayYetCommitLeavesTheWakeToItsSuccessor(t *testing.T) {
+	asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
+		l.cedeToLearner(1, func() error {
+			time.AfterFunc(500*time.Millisecond, func() { l.replaceVia(2, 1, 4) })
+			return stack.Unsettled{Err: group.ErrNotLeader}
+		})
+		l.wake(2, 4, "image")
+	})
+}
