@@ -1,6 +1,7 @@
 package stack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 
 const peekPatience = 1500 * time.Millisecond
 
-var errPrepareAgain = errors.New("the stack may have changed during the wait for memory")
+var errPrepareAgain = errors.New("the stack may have changed during a wait")
 
 // enter lets a visitor into the stack, claiming that if it has no epoch here.
 // If another node has taken the stack since epoch, or is to, the reply says which.
@@ -63,6 +64,8 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 		return nil, reply{}, ErrSuspended
 	case vouches(state, ask):
 		return nil, reply{}, ErrHealthy
+	case m.isLearner(ask.ID) && m.Keeper.HasImages(ask.ID, state):
+		return nil, reply{}, cmp.Or(m.awaitVote(ctx, ask.ID), errPrepareAgain)
 	}
 	if got, err := m.offerBeforeBoot(ctx, ask, state); !allowsBoot(err) {
 		if got.Newer != nil && got.Newer.Owner == m.self { // an epoch of its own is news to it, and the search will lead back here

@@ -142,16 +142,18 @@ func (m *Manager) successors(id app.ID) []peer.ID {
 	return slices.DeleteFunc(slices.Clone(m.Learners(id)), func(node peer.ID) bool { return node == m.self || m.isListedDown(node) })
 }
 
-// awaitVote is for a successor that is offered a wake. The others may hear of the swap before it does.
-func (m *Manager) awaitVote(ctx context.Context, id app.ID) bool {
+func (m *Manager) isLearner(id app.ID) bool { return slices.Contains(m.Learners(id), m.self) }
+
+// awaitVote is for a successor that would wake the stack. The others may hear of the swap before it does.
+func (m *Manager) awaitVote(ctx context.Context, id app.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, home.PatienceAsleep)
 	defer cancel()
-	for slices.Contains(m.Learners(id), m.self) {
+	for m.isLearner(id) {
 		if !wait.For(ctx, 2*time.Millisecond) {
-			return false
+			return errDeclined
 		}
 	}
-	return true
+	return nil
 }
 
 // TakesCopies reports whether the stack's images would be of use here: it does not run here, and may.

@@ -158,9 +158,6 @@ func (m *Manager) serveRelay(ctx context.Context, _ peer.ID, request relay) (rep
 		}
 		return reply{}, errDeclined
 	}
-	if request.Revision != 0 && !m.awaitVote(ctx, request.Ask.ID) {
-		return reply{}, errDeclined
-	}
 	if !request.IsOffer() {
 		return m.serveHere(ctx, request.Ask, request.Epoch)
 	}

@@ -38,6 +38,7 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 	facts.HasImages = facts.Sealed && believed.Owner != m.self && m.Keeper.HasImages(ask.ID, state)
 	var tried home.Tried
 	var refusal error
+	wasLearner := m.isLearner(ask.ID) // it may become the holder while it asks the others
 	for {
 		facts.Replicas, facts.Successors = m.Replicas(ask.ID), m.successors(ask.ID) // anew each time: a save may hold the ask while a replica joins, and gets the images
 		move := home.Next(facts, tried)
@@ -70,7 +71,7 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 			refusal = err
 		} else if tried[move.Step] == home.Leaving {
 			ask.HandedOver = true
-		} else if len(move.Rounds) > 0 && move.Rounds[0].NamesSeal {
+		} else if len(move.Rounds) > 0 && move.Rounds[0].NamesSeal && !wasLearner {
 			ask.Offered = state.Revision
 		}
 		state, facts.Sealed = m.peekSeal(ask.ID)

@@ -21,6 +21,8 @@ Elsewhere they wait in the phase that they were in for the copy. If the swap fai
 ## What the first draft missed
 
 - **The replicas hear of the swap at different times,** each after a sync of its own. One that knows would offer the wake to a successor that does not, be refused, and boot. So a learner with the images waits up to a second for its vote, and searches ask learners that are up last. The simulation shows a boot without either.
+- **That wait was first only for a wake that another replica offered.** One seed in 1,000 of the simulation had the successor look for a home itself, claim as a learner, and lose the cache. The wait now precedes any claim, and a learner that searches leaves the holders to be asked again.
+- **A swap that fails may be in the log all the same.** A mover that took the stack back would lose it when that commits. So it does that only once a change that changes nothing has ended with the same voters. We found that while looking for the cause of the above.
 - **Any change of members lets the stack run on the mover again.** So the swap is conditional on the members' index, and training drops other learners first.
 - **A learner is not kept by a pending change** once it has caught up. A second drain, or the voter that drops abandoned copies, first asks whether another is leaving.
 

@@ -34,7 +34,7 @@ func (l *lifeCycleRun) cedeToLearner(leaver peer.ID, swap func() error) {
 
 func TestRequestsWaitForTheSwapIfOnlyTheSuccessorGetsTheImages(t *testing.T) {
 	for _, leaver := range []peer.ID{1, 2} { // the home, and the standby of a home that has died
-		for via := leaver; via <= 3; via++ {
+		for via := leaver; via <= 4; via++ {
 			for _, unaware := range []peer.ID{0, 3, 4} {
 				t.Run(fmt.Sprintf("%d leaves, via %d, %d hears late", leaver, via, unaware), func(t *testing.T) {
 					asleepOnNode1Of(t, 4, func(l *lifeCycleRun) {
