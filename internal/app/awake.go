@@ -50,8 +50,10 @@ func (r Release) isRead(library string) bool {
 }
 
 // ReadQueues returns the schedulers that let the app sleep while the node can tell when their jobs are due.
+// While schedules are off, only workers that are on have jobs.
 func (r Release) ReadQueues() []string {
-	return slices.DeleteFunc(slices.Clone(r.Schedulers), func(library string) bool { return !r.isRead(library) || r.IsOff(Scheduling) })
+	hasJobs := !r.IsOff(Scheduling) || len(r.Workers) > 0 && !r.IsOff(Working)
+	return slices.DeleteFunc(slices.Clone(r.Schedulers), func(library string) bool { return !r.isRead(library) || !hasJobs })
 }
 
 // UnreadSchedulers returns those whose work the node can never foresee.

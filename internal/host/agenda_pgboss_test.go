@@ -172,3 +172,13 @@ func TestABacklogIsPutOffInLittleRoomAndComesBackOrSaysWhyNot(t *testing.T) {
 	s.eval("1")
 	require.InDelta(t, 80000, ask(due), 0)
 }
+
+func TestAForkWhoseWorkersAloneAreOnSleepsBetweenItsJobs(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Workers = []app.Worker{{Name: "worker", Argv: []string{"node", "-e", bossScript}}}
+	s.spec.Release = s.spec.Release.WithOff(app.Scheduling)
+	bossStack(s)("INSERT INTO job (start_after) VALUES (now() + '1 hour')")
+	eventually(t, "it is idle", func() bool { return s.work() == "" })
+	require.WithinDuration(t, time.Now().Add(time.Hour), s.NextWake(s.context(), time.Time{}), time.Minute)
+}
