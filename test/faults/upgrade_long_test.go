@@ -48,6 +48,11 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 		require.Regexp(t, `nothing was changed: PostgreSQL \d+ does not take the database: .*checkpoints_timed`, c.Refused(upgrade...))
 	}
 	c.SQL(a.name, "DROP VIEW gone")
+	c.SQL(a.name, "CREATE FUNCTION someone() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT system_user FROM people LIMIT 1); END'")
+	if old < "16" {
+		require.Regexp(t, `reserved words in the body of public.someone\(\) would change .*system_user`, c.Refused(upgrade...))
+	}
+	c.SQL(a.name, "DROP FUNCTION someone")
 	c.Tidewell(upgrade...)
 	requireWhole(c, a.name, laterMajor)
 	require.Equal(t, "1", c.SQL(a.name, "TABLE scraps"))

@@ -32,6 +32,10 @@ WITH spaces AS (
 	UNION ALL SELECT format('The policy %I on %s', polname, name), format('command %s, permissive %s', polcmd, polpermissive) FROM pg_policy JOIN relations r ON r.oid = polrelid
 	UNION ALL SELECT 'The function ' || oid::regprocedure, format('returns %s, volatility %s, strict %s, definer %s, body %s', prorettype::regtype, provolatile, proisstrict, prosecdef, md5(prosrc))
 		FROM pg_proc WHERE proowner = 'app'::regrole AND pronamespace IN (TABLE spaces)
+	-- A body is text, in which a bare name turns into a word that a later version reserves, as system_user did.
+	UNION ALL SELECT 'The reserved words in the body of ' || p.oid::regprocedure, coalesce((SELECT string_agg(word, ', ' ORDER BY word COLLATE "C") FROM pg_get_keywords()
+			WHERE catcode IN ('R', 'T') AND word IN (SELECT regexp_split_to_table(lower(prosrc), '[^a-z0-9_$."]+'))), '')
+		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE proowner = 'app'::regrole AND pronamespace IN (TABLE spaces) AND lanname IN ('sql', 'plpgsql')
 	UNION ALL SELECT 'The enum ' || enumtypid::regtype, string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
 		FROM pg_enum JOIN pg_type t ON t.oid = enumtypid WHERE typowner = 'app'::regrole AND typnamespace IN (TABLE spaces) GROUP BY enumtypid
 )
