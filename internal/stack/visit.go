@@ -161,6 +161,9 @@ func (v Visit) SetQuota(bytes int64) { v.user.SetQuota(bytes) }
 // SetStage gives a volume room for a restore, or with nil takes that back.
 func (v Visit) SetStage(part app.Part, stage *volume.Stage) { v.user.SetStage(part, stage) }
 
+// MoveAll is that of the app's volume, which some program of this epoch has used.
+func (v Visit) MoveAll(from, to string) error { return v.user.MoveAll(from, to) }
+
 // SetTimes dates a file of the app's, which some program of this epoch has written.
 func (v Visit) SetTimes(path string, times volume.Times) error {
 	return v.user.SetTimes(path, times)

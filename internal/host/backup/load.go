@@ -75,6 +75,8 @@ type Source struct {
 	Flush func(context.Context) error
 	// KeepTimes, if set, has the archive unpacked, and then gives the files the times that tar cannot.
 	KeepTimes func(archive io.Reader, unpack func(io.Reader) error) error
+	// MoveAll, if set, does most of the swap's work on /data sooner than its steps would.
+	MoveAll func(from, to string) error
 	// CheckSize refuses what has been added to the volumes, if that alone is over their limit.
 	CheckSize func() error
 	// CheckRoom is CheckSize for what would be added.
@@ -174,7 +176,10 @@ func (k *Keeper) stageFiles(ctx context.Context, archive io.Reader, b Source) er
 	if b.KeepTimes == nil {
 		return unpack(archive)
 	}
-	return b.KeepTimes(archive, unpack)
+	if err := b.KeepTimes(archive, unpack); err != nil {
+		return err
+	}
+	return k.step(ctx, app.Web, nil, nil, "staged_digest") // which has the kernel learn the new times now, and not while requests wait
 }
 
 // stageDatabase fills a new cluster, and stops it cleanly.

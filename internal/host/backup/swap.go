@@ -87,7 +87,22 @@ func (k *Keeper) swapIn(g *guest.Guest, r replacement, b Source, stage func() er
 	if err := k.stack.Database.Restart(k.opts.Lifetime, r.note); err != nil {
 		return true, err
 	}
+	if b.MoveAll != nil && b.DataBytes > 0 {
+		if err := k.moveAhead(b); err != nil {
+			return true, err
+		}
+	}
 	return true, step(app.Web, "swap_data")
+}
+
+// moveAhead leaves the step swap_data only the names that need more care.
+func (k *Keeper) moveAhead(b Source) error {
+	if err := b.MoveAll("", service.StagingFolder+"/old"); err != nil {
+		return err
+	} else if err := k.step(k.opts.Lifetime, app.Web, nil, nil, "put_data_aside"); err != nil {
+		return err
+	}
+	return b.MoveAll(service.StagingFolder+"/new", "")
 }
 
 // checkRedisIsSettled does not choose for a durable Redis, as nothing tells its jobs from values of the replaced database.

@@ -350,19 +350,24 @@ pledge_data() {
 		echo "the app or a command has changed the files in $STAGING, which is the platform's" >&2
 		exit 1
 	fi
+	mkdir -p "$STAGING/old"
 	ln --symbolic "$1" "$STAGING/pledge"
 }
 
 pledged_restore() { [ ! -L "$STAGING/pledge" ] || readlink "$STAGING/pledge"; }
 
-# Goes on wherever it was interrupted.
-swap_data() {
+put_data_aside() {
 	chmod u+rwx /data
 	if [ -d "$STAGING/data" ]; then
 		mkdir -p "$STAGING/old"
 		move_all /data "$STAGING/old"
 		mv "$STAGING/data" "$STAGING/new"
 	fi
+}
+
+# Goes on wherever it was interrupted.
+swap_data() {
+	put_data_aside
 	move_all "$STAGING/new" /data
 	chmod --reference="$STAGING/new" /data
 	rm "$STAGING/pledge"

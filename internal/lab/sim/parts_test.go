@@ -149,6 +149,7 @@ func (r *runner) Mount(store *volume.Store, log volume.Log, opts volume.MountOpt
 
 func (m *mount) Dir() string                       { return m.dir }
 func (*mount) DeviceName() string                  { return "" }
+func (*mount) MoveAll(string, string) error        { return nil }
 func (*mount) SetTimes(string, volume.Times) error { return nil }
 
 func (*mount) SetQuota(int64)              {}

@@ -165,6 +165,9 @@ func (e *Epoch) SetStage(part app.Part, stage *volume.Stage) {
 	lazy.changeQuota(func() { lazy.stage.Store(stage) })
 }
 
+// MoveAll is that of the app's volume, which some program of this epoch has used.
+func (e *Epoch) MoveAll(from, to string) error { return e.mounts[app.Web].get().MoveAll(from, to) }
+
 // SetTimes dates a file of the app's, which some program of this epoch has written.
 func (e *Epoch) SetTimes(path string, times volume.Times) error {
 	return e.mounts[app.Web].get().SetTimes(path, times)

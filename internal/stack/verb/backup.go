@@ -101,7 +101,7 @@ func LoadBackup(ctx context.Context, v stack.Visit, source backup.Source) error 
 		if err := markBefore(ctx, v, app.BeforeRestore, source.Notes); err != nil {
 			return err
 		}
-		source.KeepTimes = keepingTimes(v)
+		source.KeepTimes, source.MoveAll = keepingTimes(v), v.MoveAll
 		source.BeforeSwap = room.openingAfter(func(ctx context.Context) error {
 			if err := renewWayBack(ctx, v, began); err != nil {
 				fmt.Fprintf(source.Notes, "The point before this restore lacks what was written while it loaded: %v\n", err)

@@ -230,8 +230,9 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			}
 			f.dropIfUnused(replaced)
 		}
-		f.attach(newDir, newName, moved)
-		if exchange {
+		if f.attach(newDir, newName, moved); f.isSwapping(oldDir, newDir) {
+			return nil
+		} else if exchange {
 			if err := f.commitNaming(replaced, newName, replaced.synced || replaced.stored); err != nil {
 				return err
 			}

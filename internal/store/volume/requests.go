@@ -13,7 +13,7 @@ import (
 	"tidewell/internal/failpoint"
 )
 
-// Nothing changes behind the kernel's back while a volume is mounted, so it may cache for ever.
+// Nothing changes behind the kernel's back while a volume is mounted, unless it is told, so it may cache for ever.
 const cacheTimeout = 10 * 365 * 24 * time.Hour
 
 const fdatasyncFlag = 1

@@ -3,7 +3,6 @@ package volume
 import (
 	"cmp"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -114,12 +113,8 @@ type Times struct{ BirthNS, AccessNS int64 }
 func (m *Mounted) SetTimes(path string, times Times) error {
 	f, number := m.fs, uint64(0)
 	f.change(rootInode, func(n *node) (err error) {
-		for name := range strings.SplitSeq(path, "/") {
-			if !n.isDir() {
-				return nil
-			} else if n, err = f.child(n, name); n == nil {
-				return err
-			}
+		if n, err = f.walk(n, path); n == nil {
+			return err
 		}
 		number, n.birthNS, n.atimeNS, n.ctimeNS = n.number, times.BirthNS, times.AccessNS, time.Now().UnixNano()
 		f.touch(n)

@@ -1,13 +1,21 @@
-# A restore refuses requests for over 10 s if the top of `/data` has 20,000 names.
+# A restore can refuse requests for a few seconds if the top of `/data` has 20,000 names.
 
-Status: open. Rank C.
+Status: partly fixed. Rank C.
 
-**Found by** a tester, a model.
+**Found by** a tester, a model. Requests were held or got 503 for 11 s, and for 19 s on a loaded machine. Nothing is lost. Files in a folder move as one name.
 
-**How it shows.** Requests were held or got 503 for 11 s, and for 19 s on a loaded machine. Nothing is lost. Files in a folder move as one name.
+**Cause.** While the app is stopped, the swap renamed each old name and each new one with `mv`, which takes several requests through FUSE.
 
-**Cause.** While the app is stopped, the swap renames each old name and each new one, through FUSE.
+**Fixed.** The node renames them within the volume and tells the kernel, and the script then finds only what is left. On four cores of a machine at a load of 40 to 100, two or three runs each:
 
-**Not attempted.** The volume could exchange two folders' listings in one record. That is a new format, and the kernel's cached names would have to follow it, in the step that replaces all of an app's files.
+| | From the database's restart to the app's boot | Longest gap between answers |
+|---|---|---|
+| Before | 12.9 s (one run) | 16.4 s |
+| With no commit for each rename | 13.5 to 14.3 s | 16.5 to 17.6 s |
+| Within the volume | 2.0 to 2.7 s | 6.5 to 8.6 s |
 
-**Test.** `TestARestoreOfManyFilesRefusesNoRequest`, with the tag `long`, is expected to fail on all but a fast machine.
+We had first guessed that commits were the cost. They are made only for files from before the stack's last wake, which these runs did not have, so that change stays.
+
+**Left.** The point before the restore, the check of the staged files and the renames each still take time by the name. An exchange of two listings in one record would need a new format.
+
+**Tests.** `TestNamesThatTheNodeMovesAreSeenSoByTheKernelAndTheStore` and `TestASwapCommitsNoNameByItself`. `TestARestoreOfManyFilesRefusesNoRequest`, with the tag `long`, is expected to fail on a busy machine.
