@@ -39,17 +39,17 @@ func TestEachQueueRunsItsJobsOnceThroughPlannedSteps(t *testing.T) {
 		lines[name] = map[string]bool{}
 	}
 	job := regexp.MustCompile(`(began|ended) (job\d+)`)
-	count := func(name, event string) map[string]int {
+	linesOf := func(name, event string) map[string][]string {
 		for line := range strings.Lines(c.Tidewell("logs", name, "--lines", "2000")) {
-			lines[name][line] = true
+			lines[name][strings.TrimSpace(line)] = true // the last has no line end, until another follows
 		}
-		counts := map[string]int{}
+		found := map[string][]string{}
 		for line := range lines[name] {
 			if match := job.FindStringSubmatch(line); match != nil && match[1] == event {
-				counts[match[2]]++
+				found[match[2]] = append(found[match[2]], line)
 			}
 		}
-		return counts
+		return found
 	}
 	forEach := func(step func(name string)) func() {
 		return func() {
@@ -64,7 +64,7 @@ func TestEachQueueRunsItsJobsOnceThroughPlannedSteps(t *testing.T) {
 		forEach(func(name string) { c.Tidewell("env", "set", name, "A=1") }),
 		forEach(func(name string) { crawl(t, entry, name) }),
 		func() {
-			forEach(func(name string) { count(name, "began") })()
+			forEach(func(name string) { linesOf(name, "began") })()
 			c.Tidewell("drain", home.Name)
 		},
 	} {
@@ -77,14 +77,14 @@ func TestEachQueueRunsItsJobsOnceThroughPlannedSteps(t *testing.T) {
 		step()
 		forEach(func(name string) {
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
-				assert.Len(t, count(name, "ended"), (round+1)*perStep)
+				assert.Len(t, linesOf(name, "ended"), (round+1)*perStep)
 			}, 3*time.Minute, time.Second, "%s, step %d", name, round)
 		})()
 	}
 	forEach(func(name string) {
 		awaitState(c, name, app.Asleep)
-		for job, runs := range count(name, "began") {
-			assert.Equal(t, 1, runs, "%s: %s", name, job)
+		for job, runs := range linesOf(name, "began") {
+			assert.Len(t, runs, 1, "%s: %s", name, job)
 		}
 	})()
 }
