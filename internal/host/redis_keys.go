@@ -50,7 +50,7 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 	}
 	sealed, err := c.storeKeys(ctx, keys, note)
 	if how, _ := roomStopOf(ctx); how.MayLeaveKeys && errors.Is(err, syscall.ENOSPC) {
-		return nil // see noteKeysLeft
+		return nil // see sealKeysLeft
 	} else if err != nil {
 		return fmt.Errorf("save the keys of %s: %w", app.Cache, err)
 	}
@@ -61,15 +61,24 @@ func (c *redisPart) storeHeldKeys(ctx context.Context) error {
 	return keys.Close()
 }
 
-// noteKeysLeft says so in the seal and in the app's log, if the keys are still only in memory.
-func (c *redisPart) noteKeysLeft(sealed Sealed) {
+// sealKeysLeft follows the save, if the disk has taken no keys. They go with the hand-over, or else the seal and the app's log say that they are lost.
+func (c *redisPart) sealKeysLeft(ctx context.Context, sealed Sealed) {
 	c.in.mu.Lock()
-	left := c.heldKeys != nil
+	keys, note := c.heldKeys, c.sealed.Note
 	c.in.mu.Unlock()
-	if left {
-		sealed.Parts[app.Cache] = SealedPart{Note: keysLeftNote, DataLost: true}
-		c.in.log.Printf("%s will start empty: %s", c.name, keysLeftNote)
+	if keys == nil {
+		return
 	}
+	if how, _ := roomStopOf(ctx); how.HandedOver != nil {
+		part, err := c.storeKeysInMemory(ctx, keys, note, how.HandedOver)
+		if err == nil {
+			sealed.Parts[app.Cache] = part
+			return
+		}
+		c.in.host.opts.Logger.Warn("a cache's keys could not be kept in memory", "stack", c.in.spec.ID, "error", err)
+	}
+	sealed.Parts[app.Cache] = SealedPart{Note: keysLeftNote, DataLost: true}
+	c.in.log.Printf("%s will start empty: %s", c.name, keysLeftNote)
 }
 
 // addSpareKeys stops a cache whose image has just been saved, and seals what it leaves beside that, if the spec asks for it.

@@ -11,6 +11,8 @@ const (
 type RoomStop struct {
 	// MayLeaveKeys seals a volatile cache as empty if its keys do not fit either. A thaw still finds them.
 	MayLeaveKeys bool
+	// HandedOver, if set, is closed once the hand-over has ended. The seal then names such keys after all, which are in memory until then.
+	HandedOver <-chan struct{}
 }
 
 type roomStopKey struct{}

@@ -54,6 +54,9 @@ func (m *Manager) HasRefusedWrite(id app.ID, since time.Time) bool {
 // HandOverFromShortDisk is GiveWay, but fails with ENOSPC at the first save that does not fit. Unless stop is nil the parts end cleanly, so only the cache's keys must fit.
 func (m *Manager) HandOverFromShortDisk(ctx context.Context, id app.ID, to peer.ID, stop *host.RoomStop) error {
 	if s := m.session(id); s != nil && stop != nil {
+		handedOver := make(chan struct{})
+		defer close(handedOver)
+		stop = &host.RoomStop{MayLeaveKeys: stop.MayLeaveKeys, HandedOver: handedOver}
 		defer func() {
 			if lost := s.LostKeys(); lost != nil {
 				m.Logger.Warn("stack leaves a short disk without its cache's keys", "stack", id, "error", lost)

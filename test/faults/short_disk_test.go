@@ -125,12 +125,16 @@ func TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit(t *testing.T) {
 	require.Equal(t, short, a.owner())
 
 	require.Contains(t, c.Refused("run", "shop", "--", "fallocate", "-l", "100M", "/data/fill"), "No space left on device")
-	c.Eventually("it has left without them", func() bool { return a.owner() != short })
+	c.Eventually("it has left", func() bool { return a.owner() != short })
 	a.write(via)
 	writeFile(c, "shop", 100)
-	require.Equal(t, "0", c.Tidewell("redis", "shop", "EXISTS", "noise1"))
+	require.Equal(t, "2", c.Tidewell("redis", "shop", "EXISTS", "noise1", "noise200"))
+	c.Eventually("its keys have left the node's memory", func() bool {
+		left, _ := filepath.Glob(filepath.Join(short.Dir, "leaving-keys", "*"))
+		return len(left) == 0
+	})
 	logs := c.Tidewell("logs", "shop")
-	require.Contains(t, logs, "its keys were given up")
+	require.NotContains(t, logs, "its keys were given up")
 	require.NotContains(t, logs, "an update of its node")
 }
 

@@ -66,7 +66,7 @@ func (m *Mover) handOver(ctx context.Context, id app.ID, to peer.ID) error {
 }
 
 // stopOnceOutOfRoom hands the stack over by a clean stop when its writes are about to be refused. If its cache's keys do not fit
-// either, it stays with them until a write is refused, and then goes without. It returns stayErr if the stack need not go.
+// either, it stays with them until a write is refused, and they then go through memory, where a failed copy would lose them. It returns stayErr if the stack need not go.
 func (m *Mover) stopOnceOutOfRoom(ctx context.Context, id app.ID, stayErr error) error {
 	canWrite := func(id app.ID) bool { return m.stacks.Active(id) && !m.stacks.IsOutOfRoom(id) }
 	keysMayFit := true

@@ -39,3 +39,10 @@ Sending the keys to the next home was weighed again, and not built. Images trave
 A first version of the test wrote 100 MB at once into 80 free. The log and the blocks filled the disk before the volume refused, and the app left as after a crash.
 
 `TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit` now goes on to the move, and `TestOnlyAStopForRoomMaySealWithoutTheKeysAndAThawFindsThem` has the save.
+
+## The keys go along
+
+No second way to store an image was needed after all. For that last hand-over a folder in memory stands in for the cache's image folder, so the usual save, seal and copy do the work. It is removed when the hand-over ends, or at the node's next start.
+The seal names keys that only memory holds until they are copied. If that copy fails the cache boots empty, which it always did before. So the app still waits for a refused write first.
+
+`TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit` demanded the empty cache, and now demands the keys.
