@@ -34,6 +34,9 @@ type bulk struct {
 	deviceBytes func() (int64, bool)
 	counted     int64
 	countedAt   time.Time
+
+	watched            int64 // the count, for DiskStillFor
+	watchedAt, movedAt time.Time
 }
 
 // deviceBytesOf returns a count of all that the disk with that folder has read, written and discarded. A file system without one device has none.
@@ -111,4 +114,22 @@ func (s *Scheduler) IsBusyWithBulk() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return time.Now().Before(b.busyUntil)
+}
+
+// DiskStillFor returns for how long the disk is known to have finished nothing, for anybody. A disk that is only
+// swamped goes on counting. It is 0 if the disk has no count, and grows only while this is called every second or so.
+func (s *Scheduler) DiskStillFor() time.Duration {
+	if s == nil {
+		return 0
+	}
+	b := &s.disk.ownWork
+	count, known := b.deviceBytes()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	if !known || count != b.watched || now.Sub(b.watchedAt) > busyWindow {
+		b.movedAt = now
+	}
+	b.watched, b.watchedAt = count, now
+	return now.Sub(b.movedAt)
 }

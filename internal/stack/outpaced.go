@@ -121,7 +121,12 @@ func (s *session) watchDisk() {
 			Waiting: demand.Waiting, Refused: demand.Refused, OwnWork: m.Pace.IsBusyWithBulk(),
 		}
 		s.disk.bulk = history.lag > 0 && (s.disk.bulk || log.Backlog() >= volume.SmallBatchBytes)
-		now.Bulk = s.disk.bulk
+		if now.Bulk = s.disk.bulk; history.stepAge > 0 {
+			now.Still = m.Pace.DiskStillFor()
+		}
+		if now.IsDead() && history.othersHaveCommitted() {
+			s.leaveDisk(now)
+		}
 		if paged = s.faultTime(); paged-pagedBefore >= sampleGap/4 {
 			now.Delay, now.Pressure = m.Pace.DiskDelay(), m.Pace.Shortage()
 		}
@@ -145,10 +150,16 @@ func (s *session) watchDisk() {
 			continue
 		}
 		waited = min(waited+now.Weigh(sampleGap), home.Serving.Patience())
-		if now.Waited = waited; now.ToBeat() > 0 && s.isWanted() && !s.drafting.Load() { // which slows this disk, and leaves it with the images
-			m.Logger.Info("stack leaves this disk", "stack", s.ID, "signs", now)
-			s.giveUp(errOutpaced)
+		if now.Waited = waited; now.ToBeat() > 0 {
+			s.leaveDisk(now)
 		}
+	}
+}
+
+func (s *session) leaveDisk(signs home.Signs) {
+	if s.isWanted() && !s.drafting.Load() { // which slows this disk, and leaves it with the images
+		s.manager.Logger.Info("stack leaves this disk", "stack", s.ID, "signs", signs)
+		s.giveUp(errOutpaced)
 	}
 }
 
@@ -218,6 +229,9 @@ func (p *progress) pause(ctx context.Context, d time.Duration) {
 }
 
 func (p *progress) othersCommit() bool { return p.commitsStill <= 2 }
+
+// othersHaveCommitted allows for disks that are busy.
+func (p *progress) othersHaveCommitted() bool { return p.commitsStill <= int(3*time.Second/sampleGap) }
 
 // prober picks the samples at which to give the disks something to compare. An app that is stuck
 // on a file of the machine's writes nothing. Nor does one whose connections idle, so the gaps double.

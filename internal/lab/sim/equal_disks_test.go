@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
 	"tidewell/internal/app"
-	"tidewell/internal/known"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
@@ -26,12 +23,12 @@ func TestHomeKeepsAStackWhoseLoadSwampsTheOtherDisksToo(t *testing.T) {
 }
 
 func TestAnImportLeavesAHungDiskBesideBusyOnes(t *testing.T) {
-	var stayed bool
 	asleepOnNode1(t, func(l *lifeCycleRun) {
 		defer l.swampNowAndThen(2, 3)()
-		stayed = l.importsOnASlowHome(time.Minute, 9*time.Second)
+		if l.hung[1].Store(true); l.importsOnASlowHome(time.Minute, 9*time.Second) {
+			l.Failf("the stack stayed")
+		}
 	})
-	known.Bug(t, "upload-pins-hung-home", func(t known.T) { assert.False(t, stayed) })
 }
 
 func TestBusyDisksExcuseAHungOneOnlySoLong(t *testing.T) {

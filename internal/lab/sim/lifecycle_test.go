@@ -86,6 +86,7 @@ type lifeCycleRun struct {
 	servedValue atomic.Int64    // the newest that has left the cache
 	swamped     [5]atomic.Bool  // by node
 	short       [5]atomic.Bool  // of memory, so that it puts stacks to sleep but refuses none
+	hung        [5]atomic.Bool  // its disk finishes nothing
 	starved     [5]atomic.Bool  // of processor time
 	probeTime   [5]atomic.Int64 // of each disk, as a time.Duration
 	diskFree    [5]atomic.Int64
@@ -151,6 +152,11 @@ func (l *lifeCycleRun) boot(p *sim.Process) (stop func()) {
 		}, Probe: func() error {
 			wait.For(p.Ctx, time.Duration(l.probeTime[p.ID].Load()))
 			return nil
+		}, DeviceBytes: func() (int64, bool) {
+			if l.hung[p.ID].Load() {
+				return 0, true
+			}
+			return time.Now().UnixMilli(), true
 		}, Pressure: func() float64 {
 			if l.starved[p.ID].Load() {
 				return 0.5

@@ -42,6 +42,8 @@ const (
 	bulkStandstill = 7 * time.Second
 	// Among swamped disks that are alike, a step has taken the home 9 s. One that is further behind than this hangs.
 	swampedStandstill = 10 * time.Second
+	// A swamped disk goes on with its queue. One that finishes nothing for deadStill has stopped.
+	deadStill = 6 * time.Second
 	// Steal is measured and not forecast, so a smaller lead than a disk's will do: the cost of the move, or a quarter of it.
 	leastGain, stealMargin = 40 * time.Millisecond, 4
 	// Below leastStolen few standbys could lead by that much, so asking would only cost time.
@@ -76,6 +78,7 @@ type Signs struct {
 	Stalled time.Duration // the age of the read that it waits for
 	Bulk    bool          // the commits that lag are large, as those of an import
 	Rival   time.Duration // the greatest delay that the best of the other disks has lately had
+	Still   time.Duration // how long this disk has finished nothing at all
 	Waiting int           // requests
 	Refused bool          // more would wait, were they not turned away
 	OwnWork bool          // the node's own bulk work keeps the disk busy
@@ -126,6 +129,9 @@ func (s Signs) ToBeat() time.Duration {
 	}
 	return s.SlowerThan()
 }
+
+// IsDead reports whether this disk has stopped, and is not just as swamped as the others may be.
+func (s Signs) IsDead() bool { return s.Still >= deadStill && s.Lag >= bulkStandstill && !s.OwnWork }
 
 // Weigh returns how much of a wait counts against the patience. A log that stands still has mostly met a stall
 // that ends by itself, and new requests are held meanwhile. So it gets half as long again as one that is slow.
