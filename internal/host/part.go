@@ -219,7 +219,7 @@ func (p *part) describe() PartStatus {
 func (p *part) imageDir() string { return p.in.host.ImageDir(p.in.spec.ID, p.name) }
 
 func (p *part) imageOptions() image.Options {
-	opts := image.Options{Pace: p.in.host.opts.Pace, Stack: string(p.in.spec.ID)}
+	opts := image.Options{Pace: p.in.host.opts.Pace, Stack: string(p.in.spec.ID), CopyFreeBytes: p.in.spec.CopyFreeBytes}
 	if fetch := p.in.spec.FetchBlock; fetch != nil {
 		opts.FetchBlock = func(ctx context.Context, ref image.Ref, id image.BlockID) ([]byte, error) {
 			return fetch(ctx, p.name, ref, id)

@@ -94,6 +94,8 @@ type Spec struct {
 	Spares func(app.Part) bool
 	// SparesKeys reports whether Save is to store a volatile cache's keys beside its image. It may be nil.
 	SparesKeys func() bool
+	// CopyFreeBytes is that of image.Options.
+	CopyFreeBytes func() int64
 	// FetchBlock heals a damaged block from another copy of the image. It may be nil.
 	FetchBlock func(context.Context, app.Part, image.Ref, image.BlockID) ([]byte, error)
 }

@@ -49,6 +49,11 @@ func (m *Manager) ownDiskFree() int64 {
 	return room.Working([]peer.ID{m.self}, m.freeIfUp).Least(volume.Unlimited)
 }
 
+// othersDiskFree returns the least room among the other replicas, any of which a hand-over may need.
+func (m *Manager) othersDiskFree(id app.ID) int64 {
+	return room.Working(m.otherReplicas(id), m.freeIfUp).Least(volume.Unlimited)
+}
+
 // IsOutvoted reports whether a quorum of the stack's replicas has clearly more room than a node.
 func (m *Manager) IsOutvoted(id app.ID, node peer.ID) bool {
 	replicas, free := m.Replicas(id), m.freeIfUp(node)

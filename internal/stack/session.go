@@ -171,6 +171,7 @@ type ties struct{ s *session }
 func (t ties) Start(spec host.Spec) (Instance, error) { return t.s.manager.Runner.Start(spec) }
 func (t ties) DiskFree() int64                        { return t.s.manager.diskFree(t.s.ID) }
 func (t ties) OwnDiskFree() int64                     { return t.s.manager.ownDiskFree() }
+func (t ties) OthersDiskFree() int64                  { return t.s.manager.othersDiskFree(t.s.ID) }
 func (t ties) DiskIsFull() bool                       { return t.s.manager.Pace.DiskIsFull() }
 func (t ties) IsAlone() bool                          { return len(t.s.manager.otherReplicas(t.s.ID)) == 0 }
 func (t ties) KeepsImagesForReboot() bool             { return t.s.manager.keepsImagesForReboot() }

@@ -33,6 +33,8 @@ type Options struct {
 	// Dispensable says that nobody waits for what is written, which then leaves as much of the disk free as it takes.
 	Dispensable bool
 	Stack       string // the key under which Pace counts this work
+	// CopyFreeBytes, if set, returns the room on the disk that a copy of a new image may have to fit.
+	CopyFreeBytes func() int64
 	// FetchBlock returns what ReadBlock returns on a node that holds another copy. It may be nil.
 	FetchBlock func(ctx context.Context, ref Ref, id BlockID) ([]byte, error)
 }

@@ -73,7 +73,7 @@ func (h *heap) save(changed []uint64) {
 			wasHot[page.Page] = true
 		}
 	}
-	w, err := NewWriter(h.t.Context(), h.dir, base, Options{})
+	w, err := NewWriter(h.t.Context(), h.dir, base, Options{CopyFreeBytes: h.opts.CopyFreeBytes})
 	require.NoError(h.t, err)
 	defer w.Close()
 	fresh, source := map[uint64]bool{}, written{}

@@ -49,3 +49,19 @@ func TestAFirstImageGivesUpItsSecondHalfToFit(t *testing.T) {
 		img.Close()
 	}
 }
+
+func TestAFirstImageGivesUpItsSecondHalfToFitAnotherDisk(t *testing.T) {
+	const pages = 20_000
+	for freeBytes, hot := range map[int64]int{statefile.LeastLeftBytes + 64<<20: pages / 100, statefile.LeastLeftBytes + 256<<20: pages} {
+		h := &heap{t: t, dir: t.TempDir(), seeds: map[uint64]uint64{}, isHot: func(page uint64) (hot, later bool) { return true, page%100 > 0 }}
+		h.opts.CopyFreeBytes = func() int64 { return freeBytes }
+		all := make([]uint64, pages)
+		for i := range all {
+			all[i] = uint64(i)
+		}
+		h.save(all)
+		img := h.open(Options{})
+		require.Len(t, img.Memories[0].Hot, hot)
+		img.Close()
+	}
+}

@@ -40,7 +40,7 @@ func (e *Epoch) spec(release app.Release, bundleDir string) host.Spec {
 			}
 			return e.Confirm(ctx, nil)
 		},
-		FetchBlock: e.node.FetchBlock,
+		FetchBlock: e.node.FetchBlock, CopyFreeBytes: e.node.OthersDiskFree,
 	}
 }
 

@@ -8,6 +8,6 @@ Found by a tester, a model, in [the wider surveys](../../design/wide-surveys.md)
 
 **Cause.** A first image holds its working set twice, and a survey may now list 192 MB.
 
-**Fix.** A first image leaves the second half of its working set out if the whole might not fit. That wake is then as slow as before the change. A standby whose own disk is too short still refuses the larger copy.
+**Fix.** A first image leaves the second half of its working set out if the whole might not fit. That wake is then as slow as before the change. It does the same if another replica's disk could not take a copy of the whole, since a hand-over would then fail.
 
-**Test.** `TestAFirstImageGivesUpItsSecondHalfToFit`.
+**Tests.** `TestAFirstImageGivesUpItsSecondHalfToFit` and `TestAFirstImageGivesUpItsSecondHalfToFitAnotherDisk`.
