@@ -253,3 +253,17 @@ func TestAWorkerThatDiesAloneGivesBackWhatNoOtherCanHold(t *testing.T) {
 	left := claimed("of the younger of two")
 	known.Bug(t, "killed-celery-worker-strands-tasks", func(t known.T) { assert.InDelta(t, 1, left, 0) })
 }
+
+func TestATaskThatKillsTheAppIsNotGivenBackAtEachBoot(t *testing.T) {
+	t.Parallel()
+	s := workerStack(t)
+	s.deploy(s.releaseWith(app.Celery))
+	for _, want := range []float64{1, 1e9} {
+		eventually(t, "the worker runs", s.workerHasBegun)
+		require.NoError(t, s.redis("ZADD", "unacked_index", 1e9, "deadly").Err())
+		s.crash(app.Web)
+		eventually(t, "it boots again", func() bool { return s.Ensure(s.context(), app.Web) == nil })
+		eventually(t, "the worker runs again", s.workerHasBegun)
+		require.InDelta(t, want, s.redis("ZSCORE", "unacked_index", "deadly").Val(), 0)
+	}
+}

@@ -24,9 +24,10 @@ const webPorts = 500
 type appPart struct {
 	part
 	plain
-	folders    persistedFolders
-	slowRoutes atomic.Pointer[slowRoutes] // nil but in awaitLull
-	borrowing  chan struct{}              // see awaitLenders
+	folders       persistedFolders
+	slowRoutes    atomic.Pointer[slowRoutes] // nil but in awaitLull
+	tasksReturned atomic.Pointer[tasksReturned]
+	borrowing     chan struct{} // see awaitLenders
 	// These are guarded by Instance.sleepMu; see precedent.
 	earlier     *pager.Precedent
 	wasRecalled bool

@@ -60,7 +60,7 @@ func (a *appPart) clearLeftovers(ctx context.Context, proc *process, ofRQ, ofCel
 	}
 	access := in.cache.access(dial)
 	if ofCelery {
-		_, err = proc.expireCeleryClaims(ctx, access)
+		err = proc.expireCeleryClaims(ctx, access)
 	}
 	if err != nil || !ofRQ {
 		return err
@@ -76,22 +76,34 @@ func (p *process) asHeir() queues.Heir {
 	return queues.Heir{Made: p.made, NodeUser: service.RedisReader, PortOwners: p.cell.PortOwners}
 }
 
-func (p *process) expireCeleryClaims(ctx context.Context, access cacheconn.Access) (held int, _ error) {
+// celeryPause follows each return of a version's tasks. One of them may be what killed its worker, and each kill can cost other tasks.
+const celeryPause = 10 * time.Minute
+
+// tasksReturned is when a version last had Celery's tasks given back.
+type tasksReturned struct {
+	version int
+	at      time.Time
+}
+
+func (p *process) expireCeleryClaims(ctx context.Context, access cacheconn.Access) error {
+	if last := p.in.web.tasksReturned.Load(); last != nil && last.version == p.version && time.Since(last.at) < celeryPause {
+		return nil
+	}
 	heir := p.asHeir()
 	if p.pager != nil { // its processes are older than their wake
 		heir.Made = time.Time{}
 	}
 	held, err := heir.ExpireCeleryClaims(ctx, access)
 	if held > 0 {
+		p.in.web.tasksReturned.Store(&tasksReturned{p.version, time.Now()})
 		p.in.log.Printf("Celery is to queue again the tasks that its last workers held: %d", held)
 	}
-	return held, err
+	return err
 }
 
 // watchCeleryWorkers gives back the tasks of one that dies alone, if it can before that starts again and looks for them.
-// One of them may be what killed it, and each kill can cost a task. So it then pauses for as long as Celery itself would wait.
 func (a *appPart) watchCeleryWorkers(proc *process) {
-	const lookEvery, visibilityTimeout = time.Second, time.Hour
+	const lookEvery = time.Second
 	in := a.in
 	if len(proc.Workers) == 0 || !usesQueue(in.currentRelease(), app.Celery) {
 		return
@@ -103,11 +115,9 @@ func (a *appPart) watchCeleryWorkers(proc *process) {
 		workers, cache := in.Workers(), in.cache.current()
 		if cache != nil && !slices.Equal(workers, seen) && slices.ContainsFunc(workers, hasExited) {
 			bounded, end := context.WithTimeout(ctx, queuesTimeout)
-			held, _ := proc.expireCeleryClaims(bounded, in.cache.access(cache.dialUnlessFrozen)) // then Celery's own timeout holds
+			_ = proc.expireCeleryClaims(bounded, in.cache.access(cache.dialUnlessFrozen)) // then Celery's own timeout holds
 			end()
-			if seen = workers; held > 0 {
-				wait.For(ctx, visibilityTimeout)
-			}
+			seen = workers
 		}
 	}
 }

@@ -14,7 +14,13 @@ import (
 )
 
 // lenders are the programs whose /tmp and scratch folders a command may get, the best first.
-type lenders struct{ tmp, scratch []*process }
+type lenders struct {
+	tmp, scratch []*process
+	web          *sandbox.Cell // nil unless the app is among them
+}
+
+// mostPinned is how many versions may have their folders kept in memory by commands.
+const mostPinned = 2
 
 // awaitLenders admits one command at a time, so that two which begin together meet. Call done once it has its folders.
 //
@@ -28,13 +34,19 @@ func (a *appPart) awaitLenders(ctx context.Context, p program) (_ lenders, done 
 	a.in.mu.Lock()
 	defer a.in.mu.Unlock()
 	var web, commands []*process
-	if a.isUp() {
-		web = append(web, a.process)
-	}
+	pinned := map[*sandbox.Cell]bool{}
 	for other := range a.in.processes {
 		if other.lendsTmp {
 			commands = append(commands, other)
 		}
+		if other.pins != nil {
+			pinned[other.pins] = true
+		}
+	}
+	var cell *sandbox.Cell
+	if a.isUp() && (pinned[a.process.cell] || len(pinned) < mostPinned) {
+		web, cell = []*process{a.process}, a.process.cell
+		a.process.hasLent.Store(true)
 	}
 	// An image's /tmp is a part of its files.
 	lacksSeed := func(other *process) bool { return p.seedsTmp && other.folders.Bundle != p.folders.Bundle }
@@ -42,6 +54,7 @@ func (a *appPart) awaitLenders(ctx context.Context, p program) (_ lenders, done 
 	return lenders{
 		tmp:     slices.DeleteFunc(slices.Concat(commands, web), lacksSeed),
 		scratch: slices.DeleteFunc(slices.Concat(web, commands), isOtherVersion),
+		web:     cell,
 	}, func() { <-a.borrowing }, nil
 }
 
@@ -101,8 +114,17 @@ func (p *process) borrow(lenders []*process, folder string) (has bool, _ error) 
 	return false, nil
 }
 
-func (p *process) lendTmp() {
+func (p *process) lendTmp(pins *sandbox.Cell) {
 	p.in.mu.Lock()
 	defer p.in.mu.Unlock()
-	p.lendsTmp = true
+	p.lendsTmp, p.pins = true, pins
+}
+
+// lentBytes is SealedPart.LentBytes. If /tmp cannot be measured, it cannot be saved either.
+func (p *process) lentBytes() int64 {
+	if !p.wokeLent && !p.hasLent.Load() {
+		return 0
+	}
+	used, _ := p.cell.TempUsedBytes()
+	return used
 }

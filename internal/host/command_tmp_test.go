@@ -2,8 +2,10 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -87,4 +89,30 @@ func TestALockInTmpKeepsCommandsApartWhateverTheAppDoes(t *testing.T) {
 	s.SetRelease(s.spec.Release, s.spec.BundleDir)
 	requireHeld("/tmp/job.lock", "after a deploy")
 	require.Equal(t, "shipped", s.mustRun("ls cache"))
+}
+
+func TestWhatCommandsLeaveInTmpCostsNeitherLaterOnesNorTheWokenApp(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Limits.MemoryBytes = 128 << 20
+	s.restart()
+	s.eval(`globalThis.held = Buffer.alloc(50 << 20, 1); 0`)
+	s.mustRun("head -c 100M /dev/zero > /tmp/a")
+	s.mustRun("head -c 100M /dev/zero > /tmp/b; rm /tmp/b")
+	for range 2 {
+		s.sleep()
+		require.Equal(t, "-1", s.eval("held.fill(2).indexOf(1)"))
+	}
+}
+
+func TestCommandsKeepTheFoldersOfFewVersions(t *testing.T) {
+	t.Parallel()
+	s := scratchStack(t)
+	for version := range mostPinned + 1 {
+		s.eval(`require("fs").writeFileSync("cache/page", "")`)
+		s.holdLock(fmt.Sprint("/tmp/lock", version))
+		require.Equal(t, version < mostPinned, strings.Contains(s.mustRun("ls cache"), "page"))
+		s.spec.Release.Version++
+		s.SetRelease(s.spec.Release, s.spec.BundleDir)
+	}
 }

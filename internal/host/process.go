@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,7 @@ type program struct {
 	// sharesTmp is for a command of the current release, which has lenders until it has its folders.
 	sharesTmp bool
 	lenders   lenders
+	wokeLent  bool // its image has SealedPart.LentBytes
 }
 
 // isOfApp reports whether the program is the app's, or is given its files.
@@ -105,7 +107,9 @@ type process struct {
 
 	leftFolders chan struct{} // nil until it has the app's volume, and closed with the process; guarded by Instance.mu
 
-	lendsTmp bool // to later commands; guarded by Instance.mu
+	hasLent  atomic.Bool   // a command has had this version's /tmp
+	lendsTmp bool          // to later commands; guarded by Instance.mu
+	pins     *sandbox.Cell // of the version whose folders a command keeps in memory, or nil; guarded likewise
 
 	closeOnce sync.Once
 	gone      chan struct{} // closed by watch, after the part's state has been updated
@@ -155,14 +159,13 @@ func (in *Instance) claimProcess(p program, echo io.Writer) (*process, error) {
 		proc.unguide = in.spec.GuideToScratch(proc.guideToScratch)
 	}
 	proc.unveil = proc.veilPersisted()
+	borrowErr := proc.borrowTmp() // which changes the program, so no other may see that yet
+	proc.lenders = lenders{}      // or each command would keep all before it in memory
 
 	in.mu.Lock()
 	in.processes[proc] = struct{}{}
-	err = context.Cause(in.ctx)
+	err = cmp.Or(context.Cause(in.ctx), borrowErr)
 	in.mu.Unlock()
-	if err == nil {
-		err = proc.borrowTmp()
-	}
 	if err == nil {
 		err = errors.Join(proc.showScratch(), proc.makePlacesInTemp())
 	}

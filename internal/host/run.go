@@ -94,7 +94,6 @@ func (in *Instance) prepareGuest(ctx context.Context, program program) (proc *pr
 	} else if err != nil {
 		return nil, cmd, err
 	}
-	proc.lenders = lenders{} // or each command would keep all before it in memory
 	if err = proc.seedTmp(); err == nil {
 		cmd, err = command(proc.cell, proc.Service, in.uid, nil)
 	}
@@ -106,7 +105,7 @@ func (in *Instance) prepareGuest(ctx context.Context, program program) (proc *pr
 		return nil, cmd, err
 	}
 	if program.sharesTmp {
-		proc.lendTmp()
+		proc.lendTmp(program.lenders.web)
 	}
 	return proc, cmd, nil
 }
@@ -193,7 +192,7 @@ func spawnAndWait(ctx context.Context, cell *sandbox.Cell, cmd stub.Command) (in
 	case ctx.Err() != nil:
 		return 0, context.Cause(ctx)
 	case err == nil && cell.Init.ExitCode() != 0 && cell.OutOfMemory():
-		return 0, errors.New("the command passed the app's memory limit, which its commands share with the files that they have left in /tmp, and was killed")
+		return 0, errors.New("the command passed the app's memory limit, which its commands share, and was killed")
 	}
 	return cell.Init.ExitCode(), err
 }

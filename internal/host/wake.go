@@ -63,7 +63,9 @@ func (p *part) beginRebuild(sealed SealedPart, wholeWithin time.Duration) *rebui
 		r.wholeWithin = 0
 	}
 	program := p.kind.program(sealed.Port)
-	program.shunned = sealed.ShunnedDevices
+	if program.shunned, program.wokeLent = sealed.ShunnedDevices, sealed.LentBytes > 0; program.Limits.MemoryBytes > 0 {
+		program.Limits.MemoryBytes += sealed.LentBytes
+	}
 	p.in.spawn(func() {
 		defer close(r.done)
 		r.err = r.run(ctx, program, sealed)

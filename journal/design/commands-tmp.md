@@ -16,5 +16,5 @@ Only the last was built. The others were judged by reading.
 
 **Wrong guess.** We had thought that a shared `/tmp` must be kept in step with the app's image. It need not: a stack with a command does not sleep, and the mount outlives the version that made it.
 
-**What it costs.** Files that a command leaves are charged to the commands' memory until the next sleep. A new cgroup for each round of commands would have let a tenant hold a gigabyte beyond its limit.
+**What it costs.** Files that a command leaves are charged to whoever wrote them. At first that was one cgroup of all commands until the next sleep, so that no tenant could pass its limit. [A tester showed the price](../bugs/fixed/commands-files-cost-memory.md), and now only the size of `/tmp` bounds them.
 One `npx` can download more than a sleep saves, so the caches of npm and Bun are covered by folders of the command's own. Pointing their variables elsewhere came first, and made `run` show other values than the app has.

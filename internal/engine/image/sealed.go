@@ -49,6 +49,8 @@ type SealedPart struct {
 	DataFormat string `cbor:"51,keyasint,omitempty" level:"5,optional"`
 	// ShunnedDevices are the numbers that the part's temporary folders must not get.
 	ShunnedDevices []uint64 `cbor:"61,keyasint,omitempty" level:"5,optional"`
+	// LentBytes is the size of a /tmp in which commands may have left files. Its wake charges those to the app, which gets room for them.
+	LentBytes int64 `cbor:"81,keyasint,omitempty" level:"8,optional"`
 	// DataLost says that a clean stop left no file to boot from. Only the session that stopped the part knows it.
 	DataLost bool `cbor:"-"`
 }

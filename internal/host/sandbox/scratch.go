@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell/internal/engine/proc"
 	"tidewell/internal/engine/stub"
 )
 
@@ -63,6 +64,13 @@ func (c *Cell) AttachMemory(path string, sizeBytes int64) (*os.File, error) {
 		return nil, errors.Join(err, unix.Close(mount))
 	}
 	return os.NewFile(uintptr(mount), path), nil
+}
+
+// TempUsedBytes returns what the files in TempDir hold, whoever is charged for them.
+func (c *Cell) TempUsedBytes() (int64, error) {
+	var space unix.Statfs_t
+	err := unix.Statfs(proc.Path(c.Init.PID(), "root"+TempDir), &space)
+	return int64(space.Blocks-space.Bfree) * space.Bsize, err
 }
 
 // Borrow shows at path the folder that the lender has there, without the mounts within it. That lasts

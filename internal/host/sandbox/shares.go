@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -67,19 +68,20 @@ func (s *shares) admit(t *Tenant) (parent *cgroup, leave func(), err error) {
 
 // widenPool never lowers the limits of a pool that is in use, which would kill. The caller holds mu.
 func (s *shares) widenPool(t *Tenant) (*cgroup, error) {
-	pool := s.cgroup.pools[t.Pool]
-	if pool == nil {
-		var err error
-		if pool, err = s.cgroup.tree.makeParent(s.cgroup.name + "/" + t.Pool); err != nil {
-			return nil, err
-		}
-		s.cgroup.pools[t.Pool] = pool
-	}
+	pool, isInUse := s.cgroup.pools[t.Pool], false
 	limits := Limits{MemoryBytes: t.Limits.MemoryBytes, Processes: t.Limits.Processes}
 	for other := range s.tenants {
-		if other.Pool == t.Pool {
-			limits = Limits{MemoryBytes: max(limits.MemoryBytes, pool.limits.MemoryBytes), Processes: max(limits.Processes, pool.limits.Processes)}
+		if other.Pool == t.Pool && pool != nil {
+			limits, isInUse = Limits{MemoryBytes: max(limits.MemoryBytes, pool.limits.MemoryBytes), Processes: max(limits.Processes, pool.limits.Processes)}, true
 		}
+	}
+	if !isInUse { // the last may be charged for files that its cells have left in a borrowed folder
+		fresh, err := s.cgroup.tree.makeParent(fmt.Sprint(s.cgroup.name, "/", t.Pool, "-", s.cgroup.tree.next.Add(1)))
+		if err != nil {
+			return nil, err
+		}
+		pool.release()
+		pool, s.cgroup.pools[t.Pool] = fresh, fresh
 	}
 	return pool, pool.limit(limits)
 }

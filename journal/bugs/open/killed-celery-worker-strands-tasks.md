@@ -14,9 +14,9 @@ Status: partly fixed. Rank C.
 The node also looks each second whether a worker has ended alone, and does the same then.
 
 **What failed.** At first it did so at every death. The tester's task that kills the worker was sometimes given back too, and killed it five times in a row. Each kill can fall between Celery's taking of a task and its claim, and 4 of 30 were lost.
-So the node does it once an hour at most, and such a task gets one early run more.
+A second tester showed the same of a boot: a task with `acks_late` that passed the memory limit killed the whole app 33 times in a minute. So a version has its tasks given back once in 10 minutes at most, by either way (`TestATaskThatKillsTheAppIsNotGivenBackAtEachBoot`).
 
-**Left.** A worker that dies beside an older one, or again within the hour. The claims of two look alike, and asking the survivor does not help, since it names no task that waits behind a rate limit: that one would run twice.
+**Left.** A worker that dies beside an older one, or a second death within those 10 minutes. The claims of two look alike, and asking the survivor does not help, since it names no task that waits behind a rate limit: that one would run twice.
 Such tasks come back after `visibility_timeout`, and the app stays awake for them.
 
 **Tests** in `internal/host`: `TestADeployGivesBackWhatTheOldCeleryWorkersHeld`, and `TestAWorkerThatDiesAloneGivesBackWhatNoOtherCanHold`, whose last check is expected to fail.
