@@ -3,8 +3,10 @@ package pager
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewell/internal/engine/image"
 	"tidewell/internal/engine/policy"
@@ -18,6 +20,8 @@ const portionBlocks = 256
 // that has its turn, so orders may overlap. And it goes on from the latest fault, where the next is likeliest.
 // See journal/design/one-feed.md.
 type feed struct {
+	warned atomic.Bool
+
 	mu       sync.Mutex // guards the fields below
 	portions []order    // by position
 	left     int        // of those, how many are ordered
@@ -115,15 +119,25 @@ func (f *feed) work(p *Pager) {
 	for more := true; more; {
 		var err error
 		positions, o, booking, ok := f.take()
-		if more = ok; more {
+		if more = ok; !more {
+			booking.End()
+			positions = policy.Range{End: math.MaxInt}
+		}
+		switch {
+		case o.destination == nil || o.store.forecast.hasUnreadable(positions):
+		case more:
 			err = o.load(positions, booking)
-		} else if booking.End(); o.destination != nil {
+		default:
 			err = p.stream(o.class, o.space, o.object, o.limit)
 		}
 		if errors.Is(err, image.ErrUnusable) {
-			slog.Warn("could not load an image ahead", "stack", p.opts.Stack, "error", err)
-		}
-		if err != nil {
+			if f.warned.CompareAndSwap(false, true) {
+				slog.Warn("could not load all of an image ahead", "stack", p.opts.Stack, "error", err)
+			}
+			if more {
+				o.store.forecast.noteUnreadable(positions)
+			}
+		} else if err != nil {
 			f.drop()
 		}
 	}

@@ -56,3 +56,14 @@ func TestAnotherStacksWakeGetsTheDiskBeforeTheRangesOfARunningApp(t *testing.T) 
 	}
 	require.True(t, passed)
 }
+
+func TestALoadGoesOnPastAPageThatIsLost(t *testing.T) {
+	t.Parallel()
+	s := bootHeap(t)
+	s.Sleep()
+	s.damageHeap()
+	s.Wake()
+	s.Pager.StreamRest()
+	require.Eventually(t, func() bool { return s.Pager.PendingPages() < heapPages/8 }, time.Minute, time.Millisecond)
+	require.NoError(t, s.Pager.Err())
+}

@@ -48,7 +48,7 @@ type Options struct {
 	Needs func(app.ID) (ledger.Needs, error)
 	// GetFiles, if set, gets this node the system's files that the images map, from the node that has sent those.
 	GetFiles func(app.ID, host.Sealed, peer.ID)
-	// Replicas, if set, lists the nodes to ask for a block that a copy finds damaged here.
+	// Replicas, if set, lists the nodes to ask for a block that a copy or a compaction finds damaged here.
 	Replicas func(app.ID) []peer.ID
 	// OnChanged, if set, follows a copy or a compaction that may have changed the room that the images take here.
 	OnChanged func(app.ID)
@@ -151,13 +151,7 @@ func (c *Copier) send(ctx context.Context, name imageName, to peer.ID) error {
 	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header...)); err != nil {
 		return err
 	}
-	opts := c.imageOptions(name.ID)
-	if c.Replicas != nil {
-		opts.FetchBlock = func(ctx context.Context, ref image.Ref, block image.BlockID) ([]byte, error) {
-			return c.FetchBlock(ctx, name.ID, name.Part, ref, block, c.Replicas(name.ID))
-		}
-	}
-	return image.Send(ctx, conn, c.ImageDir(name.ID, name.Part), name.Ref, opts)
+	return image.Send(ctx, conn, c.ImageDir(name.ID, name.Part), name.Ref, c.mendingOptions(name))
 }
 
 // Serve takes copies from other nodes until ctx ends.
@@ -230,7 +224,7 @@ func (c *Copier) tidyAfter(ctx context.Context, name imageName) error {
 	if err := image.Prune(dir, c.imageOptions(name.ID), append(needs.Images(name.Part), name.Ref, name.Beside)...); err != nil || name.IsDraft {
 		return err
 	}
-	return image.Compact(ctx, dir, name.Ref, c.imageOptions(name.ID))
+	return image.Compact(ctx, dir, name.Ref, c.mendingOptions(name))
 }
 
 func (c *Copier) takeImage(ctx context.Context, conn net.Conn, asked copyHeader) error {
@@ -261,7 +255,7 @@ func (c *Copier) awaitTurn(ctx context.Context, name imageName) (done func(), er
 func (c *Copier) Compact(ctx context.Context, id app.ID, sealed host.Sealed) error {
 	defer c.changed(id)
 	return eachImage(id, sealed, "compact", func(name imageName) error {
-		return image.Compact(ctx, c.ImageDir(id, name.Part), name.Ref, c.imageOptions(id))
+		return image.Compact(ctx, c.ImageDir(id, name.Part), name.Ref, c.mendingOptions(name))
 	})
 }
 
@@ -304,6 +298,17 @@ func AskOthers(ctx context.Context, peers *peer.Transport, nodes []peer.ID, call
 
 func (c *Copier) imageOptions(id app.ID) image.Options {
 	return image.Options{Pace: c.Pace, Stack: string(id)}
+}
+
+// mendingOptions are for reading an image's blocks here.
+func (c *Copier) mendingOptions(name imageName) image.Options {
+	opts := c.imageOptions(name.ID)
+	if c.Replicas != nil {
+		opts.FetchBlock = func(ctx context.Context, ref image.Ref, block image.BlockID) ([]byte, error) {
+			return c.FetchBlock(ctx, name.ID, name.Part, ref, block, c.Replicas(name.ID))
+		}
+	}
+	return opts
 }
 
 // eachImage takes the app last. If a copy is cut short, the app then boots with

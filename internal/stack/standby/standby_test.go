@@ -87,6 +87,38 @@ func TestACopyMendsWhatItCanAndSkipsTheImageThatItCannot(t *testing.T) {
 	require.NoError(t, image.ReadStream(t.Context(), copiers[2].ImageDir("", app.Cache), sealed.Parts[app.Cache].Image, io.Discard, image.Options{}))
 }
 
+func TestACompactionMendsWhatTheStandbyHas(t *testing.T) {
+	home := newCopiers(t)[0]
+	dir := home.ImageDir("", app.Cache)
+	sealOf := func(ref image.Ref) host.Sealed {
+		return host.Sealed{Parts: map[app.Part]host.SealedPart{app.Cache: {Image: ref}}}
+	}
+	first, err := image.WriteStream(t.Context(), dir, io.LimitReader(rand.Reader, 8<<20), image.Options{})
+	require.NoError(t, err)
+	require.NoError(t, home.Push(t.Context(), "shop", sealOf(first), 2))
+	base, err := image.Open(dir, first, image.Options{})
+	require.NoError(t, err)
+	w, err := image.NewWriter(t.Context(), dir, base, image.Options{})
+	require.NoError(t, err)
+	var kept image.Memory
+	kept.Add(0, base.Memories[0].Extents[0].ID, 1024) // half
+	second, err := w.Commit(image.Content{Meta: []byte("meta"), Memories: []image.Memory{kept}})
+	require.NoError(t, err)
+	w.Close()
+	base.Close()
+	require.NoError(t, image.Prune(dir, image.Options{}, second))
+	layers, _ := filepath.Glob(filepath.Join(dir, "*.layer"))
+	for _, layer := range layers {
+		info, err := os.Stat(layer)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(layer, make([]byte, info.Size()), 0o600))
+	}
+
+	require.NoError(t, home.Compact(t.Context(), "shop", sealOf(second)))
+	_, err = image.ReadBlock(t.Context(), dir, second, kept.Extents[0].ID)
+	require.NoError(t, err)
+}
+
 func TestTheTakerOfACopyIsToldThatItsImagesHaveChanged(t *testing.T) {
 	changed := make(chan app.ID, 1)
 	from := newCopiers(t, func(o *Options) { o.OnChanged = func(id app.ID) { changed <- id } })[0]

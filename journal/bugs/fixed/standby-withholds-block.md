@@ -4,7 +4,7 @@ Status: fixed. Rank C.
 
 Found by a tester, a model, in 3 runs of 3 for each of two ways. `3674944e` has it too.
 
-**How it showed.** A few cold pages rotted on the home's disk. The app woke before its latest image had been copied, or had slept while its standby restarted, after which that copy failed for good. It then read its memory, got a 502 and booted.
+**How it showed.** A few cold pages rotted on the home's disk. The app woke before its latest image had been copied, or had slept while its standby restarted, after which that copy failed for good. It then read its memory, got a 502 and booted. The first move of such an app to its third replica failed too.
 
 **Cause.** The standby looked for the block only in the image that the asker named. A block keeps its id from image to image, and the standby had it in the one before.
 
