@@ -76,10 +76,12 @@ func TestACappedDiskLoadsASmallTreeWholeUnlessItIsFailing(t *testing.T) {
 	s := boot(t, compile(t, "heap"), "3")
 	isWholeAfter := func(read time.Duration) bool {
 		node := pace.New(pace.Options{Pressure: func() float64 { return 0 }})
-		done, err := node.IO(t.Context(), pace.WorkingSet, "other", 32*megabyte)
-		require.NoError(t, err)
-		time.Sleep(read)
-		done()
+		for range 32 { // a single slow read would be a stall, which says nothing of the disk
+			done, err := node.IO(t.Context(), pace.WorkingSet, "other", megabyte)
+			require.NoError(t, err)
+			time.Sleep(read / 32)
+			done()
+		}
 		require.True(t, node.Prices().Capped)
 		s.Sleep()
 		require.NoError(t, wakeWith(t, s.Part, func(o *capture.RestoreOptions) { o.WholeWithin, o.Image.Pace = time.Microsecond, node }))

@@ -20,3 +20,7 @@ Its apps are small, and so mostly loaded whole, and it too sees no stubs or mapp
 
 **A look-alike.** On 48 machines, six of 240 sleepers still had an image or a log open after four minutes. The four that we followed were being [moved to even out load](../../design/evening-in-flight.md).
 That would explain the two early cases only if their clusters had a fourth node to move to. We did not check that, so this stays open.
+
+**A wrong guess: a file left to Go's collector.** An idle node collects only every 2 minutes, and a busy one at once, which would explain why no script shows it. So we built a node that collects every 3 s and reports each file that a finalizer closes.
+It reported none in that script's 206 sleeps and moves, nor in 5 minutes of `tidelab chaos` with kills, pauses, drains and cut links. A planted leak was reported.
+The benchmarks of `67b46f6b` make the same wait, and all their runs came to an end. But so did most before, so that proves no cure.
