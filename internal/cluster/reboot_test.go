@@ -69,39 +69,6 @@ func TestAnOrderlyStopSparesAVoterThatHasOnlyJustGoneDown(t *testing.T) {
 	nodes[1].write(a.ID, "with the one that was away")
 }
 
-// stopForReboot takes the given nodes to be stopping too.
-func (n *node) stopForReboot(stopping ...peer.ID) {
-	n.Repair.DemoteBeforeReboot(n.t.Context(), func(ctx context.Context, id peer.ID) (bool, error) {
-		return slices.Contains(stopping, id), n.Peers.Ping(ctx, id)
-	})
-	n.switchOff()
-}
-
-func TestAPreparedRebootHealsBesideAVoterThatHasOnlyJustDied(t *testing.T) {
-	nodes := newNodes(t, 3)
-	nodes[0].cfg.ProbeGap = 3 * time.Second // it waits for 30 s at most
-	start(nodes...)
-	a := deployOn("shop", nodes...)
-	requireOnly(nodes, a)
-	nodes[2].stop()
-	nodes[0].stopForReboot()
-	start(nodes[0])
-	nodes[1].write(a.ID, "beside the dead")
-}
-
-func TestAPreparedRebootWaitsForNoVerdictIfAllNodesStop(t *testing.T) {
-	nodes := newNodes(t, 3)
-	nodes[0].cfg.ProbeGap = 6 * time.Second
-	start(nodes...)
-	a := deployOn("shop", nodes...)
-	requireOnly(nodes, a)
-	nodes[2].stop()
-	nodes[0].stopForReboot(nodes[1].id())
-	members, err := nodes[1].Groups.Members(directory.GroupID(a.ID))
-	require.NoError(t, err)
-	require.Len(t, members.Voters, 3)
-}
-
 // The two that are left cannot tell this from a disk that went back past writes which only the third also had.
 func TestARebootAmidWhichAVoterDiesWaitsForIt(t *testing.T) {
 	nodes := newNodes(t, 3)

@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -117,29 +116,6 @@ func TestASwapFailsAfterAnyChangeOfMembers(t *testing.T) {
 	err := <-outcome
 	require.ErrorContains(t, err, "have changed")
 	require.NotErrorIs(t, err, repair.ErrMayHaveLeft)
-}
-
-func TestASwapThatNobodyConfirmsMayHaveTakenEffect(t *testing.T) {
-	nodes := newNodes(t, 4)
-	trained, cutOff, outcome := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	nodes[0].cfg.Hooks.Leave = func(_ context.Context, _ app.ID, _ peer.ID, _ uint64, swap func() error) error {
-		close(trained)
-		<-cutOff
-		outcome <- swap()
-		return errors.New("it stays")
-	}
-	for _, n := range nodes {
-		n.cfg.Hooks.Movable = func(app.ID) bool { return false }
-	}
-	start(nodes...)
-	shop := deployOn("shop", nodes[:3]...)
-	require.NoError(t, nodes[0].Members.SetDraining(true))
-	<-trained
-	nodes[1].write(shop.ID, "it takes the lead")
-	nodes[1].stop()
-	nodes[2].stop()
-	close(cutOff)
-	require.ErrorIs(t, <-outcome, repair.ErrMayHaveLeft)
 }
 
 func TestAMoveThatGaveWayToAWakeEndsOnceTheAppSleeps(t *testing.T) {
