@@ -10,6 +10,7 @@ import (
 
 // MoveAll gives one folder's names to another, without the five requests that each takes a program. No program may be using
 // either. The paths are from the root, which is "". It leaves what a rename would refuse or replace, and all if a path is no folder's.
+// The moves are durable only after a flush.
 func (m *Mounted) MoveAll(from, to string) error {
 	f := m.fs
 	var listing []fuse.DirEntry
@@ -30,7 +31,7 @@ func (m *Mounted) MoveAll(from, to string) error {
 	for _, e := range listing {
 		// The kernel is what keeps a folder from being moved into itself.
 		holdsTarget := strings.HasPrefix(to+"/", strings.TrimPrefix(from+"/"+e.Name+"/", "/"))
-		if e.Name == "." || e.Name == ".." || holdsTarget || f.Rename(nil, &rename, e.Name, e.Name) != fuse.OK {
+		if e.Name == "." || e.Name == ".." || holdsTarget || f.rename(&rename, e.Name, e.Name, commitLater) != fuse.OK {
 			continue
 		}
 		for _, told := range []fuse.Status{f.server.EntryNotify(rename.NodeId, e.Name), f.server.EntryNotify(rename.Newdir, e.Name)} {
@@ -45,6 +46,8 @@ func (m *Mounted) MoveAll(from, to string) error {
 	}
 	return f.failure()
 }
+
+func commitLater(*node, string, bool) error { return nil }
 
 // walk follows no link, and returns nil if the path leads nowhere.
 func (f *fileSystem) walk(n *node, path string) (_ *node, err error) {

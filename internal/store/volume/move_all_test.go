@@ -39,7 +39,7 @@ func TestNamesThatTheNodeMovesAreSeenSoByTheKernelAndTheStore(t *testing.T) {
 	}
 }
 
-func TestASwapCommitsNoNameByItself(t *testing.T) {
+func TestASwapCommitsNoNameByItselfButAProgramsRenameDoes(t *testing.T) {
 	var current atomic.Pointer[Stage]
 	current.Store(&Stage{Folders: []string{"staging"}, QuotaBytes: 1 << 30})
 	f := mountWith(t, openStore(t, t.TempDir(), Options{}), MountOptions{UID: testUID, Stage: &current})
@@ -49,4 +49,10 @@ func TestASwapCommitsNoNameByItself(t *testing.T) {
 	require.NoError(t, f.MoveAll("", "staging/old"))
 	f.log.hold(false)
 	require.FileExists(t, f.path("staging/old/synced"))
+
+	// The app may run again while the stage is open, in folders that were staged.
+	require.NoError(t, writeSynced(f.path("staging/old/draft"), []byte("b")))
+	before := len(f.log.history())
+	require.NoError(t, unix.Rename(f.path("staging/old/draft"), f.path("staging/old/final")))
+	require.Greater(t, len(f.log.history()), before, "a program's rename of a synced file is committed before it returns")
 }

@@ -190,6 +190,10 @@ func (f *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name strin
 }
 
 func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	return f.rename(in, oldName, newName, f.commitNaming)
+}
+
+func (f *fileSystem) rename(in *fuse.RenameIn, oldName, newName string, commit func(n *node, oldName string, synced bool) error) fuse.Status {
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
@@ -230,13 +234,12 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			}
 			f.dropIfUnused(replaced)
 		}
-		if f.attach(newDir, newName, moved); f.isSwapping(oldDir, newDir) {
-			return nil
-		} else if exchange {
-			if err := f.commitNaming(replaced, newName, replaced.synced || replaced.stored); err != nil {
+		f.attach(newDir, newName, moved)
+		if exchange {
+			if err := commit(replaced, newName, replaced.synced || replaced.stored); err != nil {
 				return err
 			}
 		}
-		return f.commitNaming(moved, oldName, moved.synced || moved.stored) // it may have been synced before a sleep
+		return commit(moved, oldName, moved.synced || moved.stored) // it may have been synced before a sleep
 	})
 }

@@ -56,12 +56,6 @@ func (f *fileSystem) isStaged(s *Stage, parent uint64, name string) bool {
 	return s.trees[parent] != nil || s.isTop(parent, name)
 }
 
-// isSwapping reports whether a rename is one of a swap's, which are made durable together at its end.
-func (f *fileSystem) isSwapping(from, to *node) bool {
-	s := f.stage()
-	return s != nil && s.isOpen.Load() && (s.trees[from.number] != nil || s.trees[to.number] != nil)
-}
-
 // roomFor is room for a file that may be staged.
 func (f *fileSystem) roomFor(g growth) (quota, disk int64) {
 	quota, disk = f.room()

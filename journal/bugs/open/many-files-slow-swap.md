@@ -14,8 +14,8 @@ Status: partly fixed. Rank C.
 | With no commit for each rename | 13.5 to 14.3 s | 16.5 to 17.6 s |
 | Within the volume | 2.0 to 2.7 s | 6.5 to 8.6 s |
 
-We had first guessed that commits were the cost. They are made only for files from before the stack's last wake, which these runs did not have, so that change stays.
+We had first guessed that commits were the cost. They are made only for files from before the stack's last wake, which these runs did not have, so the node's own renames still make none. [The first form of that lost data](../fixed/rename-after-restore-is-lost.md).
 
 **Left.** The point before the restore, the check of the staged files and the renames each still take time by the name. An exchange of two listings in one record would need a new format.
 
-**Tests.** `TestNamesThatTheNodeMovesAreSeenSoByTheKernelAndTheStore` and `TestASwapCommitsNoNameByItself`. `TestARestoreOfManyFilesRefusesNoRequest`, with the tag `long`, is expected to fail on a busy machine.
+**Tests.** `TestNamesThatTheNodeMovesAreSeenSoByTheKernelAndTheStore` and `TestASwapCommitsNoNameByItselfButAProgramsRenameDoes`. `TestARestoreOfManyFilesRefusesNoRequest`, with the tag `long`, is expected to fail on a busy machine.
