@@ -34,6 +34,7 @@ func TestNamesThatTheNodeMovesAreSeenSoByTheKernelAndTheStore(t *testing.T) {
 			require.NoFileExists(t, f.path(name))
 		}
 		cached := describe(t, f.dir)
+		require.NoError(t, f.Flush(t.Context()))
 		f.remount()
 		require.Equal(t, cached, describe(t, f.dir))
 	}
