@@ -19,4 +19,4 @@ R and V have the same disks and memories in both, and hear only each other. To s
 | Record elsewhere that V is behind, before any commit without it | Nearly every commit is without one of three for a moment, so all would wait for the slowest disk |
 | A counter that no snapshot takes back, as in a TPM | Virtual ones are in the snapshot, and we have no machine with a real one |
 
-**Tests.** `TestAPreparedRebootHealsBesideAVoterThatHasOnlyJustDied`, under the tag `long`. `TestARebootAmidWhichAVoterDiesWaitsForIt` is expected to fail.
+**Tests.** `TestAPreparedRebootHealsBesideAVoterThatHasOnlyJustDied` and, on real nodes, `TestAPreparedRebootJustAfterADeathNeedsNoRemove`, both under the tag `long`. `TestARebootAmidWhichAVoterDiesWaitsForIt` is expected to fail.
