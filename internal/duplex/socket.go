@@ -58,6 +58,11 @@ func HeardWithin(conn net.Conn, d time.Duration) bool {
 	return info.State == unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond < d
 }
 
+// SinceHeard returns how long ago the kernel last got bytes on a TCP connection, or made it.
+func SinceHeard(conn net.Conn) time.Duration {
+	return time.Duration(tcpInfo(conn).Last_data_recv) * time.Millisecond
+}
+
 // HasHeardEnd reports whether the kernel has got all that will come, so that no read can block.
 func HasHeardEnd(conn net.Conn) bool {
 	state := tcpInfo(conn).State

@@ -25,7 +25,7 @@ func queueTime(r *http.Request) time.Duration {
 
 // hold returns the context of a request that may wait for its app until it is as old as limit.
 func (x *exchange) hold(limit time.Duration, lately stalls) (context.Context, context.CancelFunc) {
-	x.queued = queueTime(x.r)
+	x.queued = max(queueTime(x.r), time.Until(owedUntil(socketOf(x.r).conn)))
 	if freed := socketOf(x.r).freed.Load(); freed != nil { // a pipelined request has waited for its turn, not for this node
 		x.queued = min(x.queued, time.Since(*freed))
 	}

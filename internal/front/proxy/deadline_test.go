@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -29,6 +30,25 @@ func TestTimeInTheKernelsQueueCountsTowardsARefusal(t *testing.T) {
 	resp, _ := r.post("/", "late")
 	requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
 	require.Less(t, time.Since(began), 5*time.Second)
+}
+
+func TestSoDoesTheTimeThatItsHandshakeLayThere(t *testing.T) {
+	for _, isHTTP2 := range []bool{false, true} {
+		t.Run(fmt.Sprint("HTTP2 ", isHTTP2), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 0, echo)
+			r.locate = neverWakes
+			r.lag.Store(int64(2 * time.Second))
+			addr, config := r.overTLS()
+			r.url = "https://" + addr
+			began := time.Now()
+			resp, err := (&http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: isHTTP2}).RoundTrip(r.request(http.MethodGet, "/", nil))
+			require.NoError(t, err)
+			defer resp.Body.Close()
+			requireOutcome(t, resp, http.StatusServiceUnavailable, proxy.Refused)
+			require.Less(t, time.Since(began), 5*time.Second)
+		})
+	}
 }
 
 func TestARequestThatQueuedForFiveSecondsIsServedButNeverRefused(t *testing.T) {

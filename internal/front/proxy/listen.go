@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"tidewell/internal/duplex"
 )
@@ -90,6 +91,24 @@ type secureListener struct {
 	shut   context.CancelFunc
 }
 
+// greeted is a connection under TLS. The requests that follow its handshake could not be sent while that lay in the kernel's queue.
+type greeted struct {
+	net.Conn
+	owedUntil time.Time // the accept, plus that wait: what is left of it counts as a request's own
+}
+
+func (g greeted) NetConn() net.Conn { return g.Conn }
+
+func owedUntil(conn net.Conn) time.Time {
+	switch c := conn.(type) {
+	case greeted:
+		return c.owedUntil
+	case interface{ NetConn() net.Conn }:
+		return owedUntil(c.NetConn())
+	}
+	return time.Time{}
+}
+
 type accepted struct {
 	conn net.Conn
 	err  error
@@ -100,7 +119,7 @@ func (l *secureListener) accept() {
 		if conn, err := l.Listener.Accept(); err != nil {
 			l.offer(accepted{err: err}) // the server waits a moment, or closes the listener
 		} else {
-			go l.shakeHands(tls.Server(conn, l.config))
+			go l.shakeHands(tls.Server(greeted{conn, time.Now().Add(duplex.SinceHeard(conn))}, l.config))
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (r *rig) overTLS() (string, *tls.Config) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(r.t, err)
 	server := r.server.Config.Handler.(*proxy.Proxy).Server()
-	go func() { _ = server.Serve(proxy.Listen(listener, keys.TLS)) }()
+	go func() { _ = server.Serve(proxy.Listen(laggard{listener, &r.lag}, keys.TLS)) }()
 	r.t.Cleanup(func() { _ = server.Close() })
 	return listener.Addr().String(), keys.Client().Transport.(*http.Transport).TLSClientConfig
 }
