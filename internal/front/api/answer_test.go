@@ -56,9 +56,10 @@ func TestACustomerReadsTheAppsPathsAndAddressesButNoNodes(t *testing.T) {
 	const apps = `connect 127.0.0.1:5432, 10.0.0.70:80; open /app/srv/node/x and /srv/nodes/y at index.js:12`
 	for text, want := range map[string]string{
 		apps: apps,
-		"read tcp 10.0.0.7:40112->[fd00::8]:7071: reset": "read tcp (a node)->(a node): reset",
-		"dial node3.lan:7071 and 127.0.0.1:7070":         "dial (a node) and (a node)",
-		`rename /srv/node/a "/srv/node/b/c": I/O error`:  `rename (a node's file) "(a node's file)": I/O error`,
+		"write /sys/fs/cgroup/memory/tidewell-7-1/2/memory.max: busy; read /sys/fs/cgroup/memory.max": "write (a node's file): busy; read /sys/fs/cgroup/memory.max",
+		"read tcp 10.0.0.7:40112->[fd00::8]:7071: reset":                                              "read tcp (a node)->(a node): reset",
+		"dial node3.lan:7071 and 127.0.0.1:7070":                                                      "dial (a node) and (a node)",
+		`rename /srv/node/a "/srv/node/b/c": I/O error`:                                               `rename (a node's file) "(a node's file)": I/O error`,
 	} {
 		assert.Equal(t, want, withoutNodes(text, "/srv/node", nodes))
 	}

@@ -64,9 +64,9 @@ var (
 
 // withoutNodes leaves all other paths and addresses, which may be in the app's own words.
 func withoutNodes(text, dir string, nodes []member.Node) string {
-	if dir != "" {
-		text = regexp.MustCompile(`(^|[\s"'(=])`+regexp.QuoteMeta(dir)+`(?:/[^\s"':;,)]*|\b)`).ReplaceAllString(text, "${1}"+hiddenFile)
-	}
+	const cgroups = `/sys/fs/cgroup/[^\s"':;,)]*tidewell[^\s"':;,)/]*` // an app sees its own at the top
+	folders := strings.TrimSuffix(cgroups+"|"+regexp.QuoteMeta(dir), "|")
+	text = regexp.MustCompile(`(^|[\s"'(=])(?:`+folders+`)(?:/[^\s"':;,)]*|\b)`).ReplaceAllString(text, "${1}"+hiddenFile)
 	hidden := map[string]bool{}
 	for _, node := range nodes {
 		for _, address := range []string{node.PeerAddr, node.APIAddr, node.HTTPAddr} {
