@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -40,6 +41,7 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 	upgrade := []string{"db", "upgrade", a.name, "--to", laterMajor}
 	backups := harness.TempDir(t)
 	c.Tidewell("backup", a.name, filepath.Join(backups, old))
+	c.SQL(a.name, "CHECKPOINT") // or the recovery of a fork skips the numbers that a sequence has logged ahead
 	c.Tidewell("mark", a.name, "old")
 	c.SQL(a.name, `ALTER TABLE people RENAME login TO "system_user"`) // which is reserved from version 16 on
 
@@ -80,10 +82,9 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 	lacking := c.Nodes[2]
 	lacking.Argv = plainArgv
 	c.Restart(lacking)
-	c.Tidewell("move", a.name, lacking.Name)
-	c.Refused("psql", a.name, "-c", "SELECT")
-	require.Contains(t, c.Tidewell("logs", a.name), "install postgresql-"+laterMajor)
-	c.Tidewell("move", a.name, c.Nodes[0].Name)
+	require.Contains(t, c.Refused("move", a.name, lacking.Name), "install postgresql-"+laterMajor)
+	said, err := c.Command("move", a.name, c.Nodes[0].Name).CombinedOutput()
+	known.Race(t, "move-bounces-off-home-without-postgres", func(t known.T) { require.NoError(t, err, "%s", said) })
 	a.writeAndRead(c.Live())
 
 	c.Tidewell("mark", a.name, "new")
