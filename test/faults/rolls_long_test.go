@@ -205,6 +205,7 @@ type meeting struct {
 	turn, victim, via *dev.Node
 
 	t         *testing.T
+	calls     sync.Mutex // holds the roll's up
 	struck    atomic.Bool
 	restarted atomic.Bool // the turn's node
 	lastCall  string
@@ -261,6 +262,8 @@ func (m *meeting) restart(n *dev.Node) error {
 			return err
 		}
 	}
+	m.calls.Lock() // or the roll could end the turn before the fault is in effect
+	defer m.calls.Unlock()
 	m.restarted.Store(m.restarted.Load() || n == m.turn)
 	err := n.Start()
 	reach("starting")
@@ -274,11 +277,10 @@ func (m *meeting) run(t *testing.T) {
 	m.takeLongestGap()
 	upstream := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: m.via.API})
 	upstream.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	var watching sync.Mutex
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		func() {
-			watching.Lock()
-			defer watching.Unlock()
+			m.calls.Lock()
+			defer m.calls.Unlock()
 			m.watch(r)
 		}()
 		upstream.ServeHTTP(w, r)

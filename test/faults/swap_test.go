@@ -26,6 +26,7 @@ func TestAZoneThatStopsAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
 			home, zone := c.Nodes[0], c.Nodes[2:]
 			a := deployTenant(t, c, "tally", home)
 			before := a.writeAndRead(home)
+			awaitSpare(c, zone)
 			at := slices.IndexFunc(zone, func(n *dev.Node) bool { return slices.Contains(c.Status(a.name).Replicas, n.Name) })
 			mover, successor := zone[at], zone[1-at]
 
@@ -43,6 +44,22 @@ func TestAZoneThatStopsAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
 			require.Len(t, c.Status(a.name).Replicas, 3)
 		})
 	}
+}
+
+// awaitSpare waits until the directory's shards have spread over the zones, which the nodes had not at first.
+func awaitSpare(c *harness.Cluster, zone []*dev.Node) {
+	api := c.API(c.Live())
+	c.Eventually("the cluster could do without the zone", func() bool {
+		listed, err := api.Nodes(c.Context(), client.NodeQuery{})
+		var ids []string
+		for _, n := range listed {
+			if slices.Contains(zone, c.Node(n.Name)) {
+				ids = append(ids, n.ID)
+			}
+		}
+		now, unasked := api.Checkup(c.Context(), ids)
+		return err == nil && unasked == nil && !slices.ContainsFunc(now.Nodes, func(n client.NodeCheckup) bool { return n.Obstacles > 0 || n.Silence != "" })
+	})
 }
 
 // startInZones starts a node for each letter, which names its zone.
