@@ -35,7 +35,7 @@ func (m *Manager) search(ctx context.Context, ask Ask, want home.Want, here serv
 // searchFrom replies with a view if the search is to begin anew.
 func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.State, ask Ask, want home.Want, here serving) (got reply, err error) {
 	facts := home.Facts{Want: want, Self: m.self, Owner: believed.Owner, Hearsay: believed.Epoch > state.Epoch, Sealed: !state.Open && state.Epoch == believed.Epoch}
-	facts.HasImages = facts.Sealed && believed.Owner != m.self && m.Keeper.HasImages(ask.ID, state)
+	facts.HasImages = m.holdsSealOf(believed, ask.ID, state)
 	var tried home.Tried
 	var refusal error
 	wasLearner := m.isLearner(ask.ID) // it may become the holder while it asks the others
@@ -75,7 +75,13 @@ func (m *Manager) searchFrom(ctx context.Context, believed view, state ledger.St
 			ask.Offered = state.Revision
 		}
 		state, facts.Sealed = m.peekSeal(ask.ID)
+		facts.HasImages = facts.HasImages || m.holdsSealOf(believed, ask.ID, state) // they may have come during the step
 	}
+}
+
+// holdsSealOf reports whether another owner's epoch has ended in images that are here.
+func (m *Manager) holdsSealOf(owner view, id app.ID, state ledger.State) bool {
+	return !state.Open && state.Epoch == owner.Epoch && owner.Owner != m.self && m.Keeper.HasImages(id, state)
 }
 
 func (m *Manager) peekSeal(id app.ID) (_ ledger.State, sealed bool) {

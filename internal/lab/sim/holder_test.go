@@ -69,3 +69,21 @@ func (l *lifeCycleRun) onlyStandbyIs(standby peer.ID) {
 	}
 	maps.Copy(l.images.held[standby], l.images.held[1])
 }
+
+// The home's last word is lost, so the search does not learn from it that the images have come.
+func TestAReplicaThatGetsTheImagesDuringItsSearchWakesThem(t *testing.T) {
+	asleepOnNode1(t, func(l *lifeCycleRun) {
+		l.wake(1, 1, "image")
+		l.images.saveTime = time.Second
+		l.images.refuses = func(to peer.ID) bool {
+			if to == 3 {
+				l.CutOff(1)
+			}
+			return to != 3
+		}
+		home := l.Node(1).Process()
+		go managerOf(home).Close(home.Ctx)
+		l.Sleep(100 * time.Millisecond)
+		l.wake(3, 3, "image")
+	})
+}
