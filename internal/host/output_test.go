@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -32,18 +33,32 @@ func TestOutputEndsThoughAnotherProcessHoldsThePipe(t *testing.T) {
 	require.Equal(t, want, got.String())
 }
 
-func TestAFloodOfOutputIsDroppedUnsearchedAndHoldsNobodyBack(t *testing.T) {
+func TestAFloodOfOutputHoldsNobodyBack(t *testing.T) {
 	t.Parallel()
 	log := applog.NewStore(t.TempDir()).Open("shop.1")
 	defer log.Close()
 	out, err := newOutputPipe(os.Getuid(), log.Writer("web"), nil)
 	require.NoError(t, err)
 	defer out.close()
-	out.adviseIn(log, &advice.Adviser{})
+	out.adviseIn(log, advice.ForApp(advice.Place{}))
 	require.NoError(t, out.SetWriteDeadline(time.Now().Add(30*time.Second)))
 	megabyte := bytes.Repeat([]byte("retry 1\n"), 1<<17)
 	for range 256 {
 		_, err = out.Write(megabyte)
 		require.NoError(t, err)
 	}
+}
+
+func TestAFloodOfOutputIsNotSearchedForAdvice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := applog.NewStore(t.TempDir()).Open("shop.1")
+		defer log.Close()
+		var out outputPipe
+		out.adviseIn(log, advice.ForApp(advice.Place{}))
+		sign := []byte("permission denied to create database\n")
+		require.Empty(t, out.advise(bytes.Repeat([]byte("retry 1\n"), advisedBurstBytes/8)))
+		require.Empty(t, out.advise(sign))
+		time.Sleep(time.Second)
+		require.NotEmpty(t, out.advise(sign))
+	})
 }

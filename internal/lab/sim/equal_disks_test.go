@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack"
 )
@@ -23,12 +26,17 @@ func TestHomeKeepsAStackWhoseLoadSwampsTheOtherDisksToo(t *testing.T) {
 }
 
 func TestAnImportLeavesAHungDiskBesideBusyOnes(t *testing.T) {
-	asleepOnNode1(t, func(l *lifeCycleRun) {
-		defer l.swampNowAndThen(2, 3)()
-		if l.hung[1].Store(true); l.importsOnASlowHome(time.Minute, 9*time.Second) {
-			l.Failf("the stack stayed")
-		}
-	})
+	staysIf := func(deviceStops bool) (stayed bool) {
+		asleepOnNode1(t, func(l *lifeCycleRun) {
+			defer l.swampNowAndThen(2, 3)()
+			l.hung[1].Store(deviceStops)
+			stayed = l.importsOnASlowHome(time.Minute, 9*time.Second)
+		})
+		return stayed
+	}
+	assert.False(t, staysIf(true))
+	stayed := staysIf(false)
+	known.Bug(t, "upload-pins-hung-home", func(t known.T) { assert.False(t, stayed) })
 }
 
 func TestBusyDisksExcuseAHungOneOnlySoLong(t *testing.T) {

@@ -11,4 +11,4 @@ The special cases for a writer that is held back, in the idle check and the free
 
 **Cost.** Reading costs the node about what writing costs the app. One with `--cpus 0.1` that prints without end costs 0.23 of a core in all. That was 0.08 with the limit, and 1.01 before it.
 
-**Tests.** `TestAFloodOfOutputIsDroppedUnsearchedAndHoldsNobodyBack` and `TestDroppedOutputIsOnlyCounted`.
+**Tests.** `TestAFloodOfOutputHoldsNobodyBack`, `TestAFloodOfOutputIsNotSearchedForAdvice` and `TestDroppedOutputIsOnlyCounted`.

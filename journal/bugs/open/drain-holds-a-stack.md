@@ -19,3 +19,5 @@ Status: open. Rank C.
 A refused move [used to change a drain's standby and its requests' deadline](../fixed/orders-change-each-other.md). That may have been the cause, but it is not shown.
 
 **Test.** `TestADrainThatMeetsASleepAndAMoveHoldsRequestsBriefly` simulates the three steps, without the backup or a new replica. It has not shown the bug.
+
+**On real nodes.** Four nodes, and an app with 33 requests a second. Thirteen rounds each ordered a sleep, a drain, a move and at times a backup, at random within 2 s. No request failed, nothing booted, and the longest wait was 0.8 s. No node had been wiped before.

@@ -10,4 +10,6 @@ Status: open. Rank C.
 
 **Not attempted in code.** Two short ways were weighed. Refusing growth does not cover overwrites, which still lengthen the log. Holding writes back does not cover checkpoints, and would hold the deletes that make room. A cure has a replica with no others repeat each failed write of its log and volumes in place.
 
+That cure was weighed again, and not built. Only a write may be repeated, never a sync. A volume writes under the lock that its reads need, so the whole app would hang. After 20 s it is Stalled, and after 5 minutes it boots all the same, which is sooner than most operators make room. `destroy` and the node's stop would wait for those writes too.
+
 **Test.** `TestAnAwakeStackOutlastsALoneNodesFullDisk` in `test/faults`, expected to fail.

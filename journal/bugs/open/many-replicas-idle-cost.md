@@ -18,5 +18,7 @@ After a restart the groups are also compared, 160 a second. A node with under 16
 
 **Fixed.** After a wiped node was refilled, each group asked after it every five minutes for a day: 14%. They now share one question.
 
+**Not paced.** A pause for each replica would save no work. It would also put minutes between reading what a stack needs and deleting the releases that none needs, in which a fork may come to need one.
+
 **Test.** `TestGroupsShareOneQuestionAfterANodeThatHasLeft`, in which 50 groups sent 4,800 messages an hour, and now under 200.
 `cluster/sweep_has_no_pause.py` in `test/known` is expected to fail: a sweep read the logs of all its 1,000 replicas within one second. It leaves out the processor time, and the work after a restart.

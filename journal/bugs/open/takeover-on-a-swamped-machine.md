@@ -1,6 +1,6 @@
 # A stack that is taken over by a swamped machine can be silent for over 10 s.
 
-Status: fixed. Rank C5.
+Status: partly fixed. Rank C5.
 
 From the [fleet's rehearsals](../../runs/fleet-strict.md#the-rehearsals), which a model ran.
 
@@ -11,6 +11,8 @@ In the next run one stack was silent for 11.4 s, and two refusals through the sa
 **Cause.** Not traced. Presumably the swamped node took the stack, since a takeover that must boot does not ask how busy a machine's processors are.
 
 **Fix.** A survivor already offered the takeover to the other if a *wake* would be slow here. That figure divides the wait for processors by their number, and so never reached the bar. Both sides now add 400 ms times their shortage for a boot.
-So a machine whose threads wait a quarter of the time offers the stack, and one that is twice as well off takes it. If both are swamped the boot is slow on either, which the manual counts as a fault.
+So a machine whose threads wait a quarter of the time offers the stack, and one that is twice as well off takes it.
 
-**Test.** `TestATakeoverAvoidsAStarvedReplica` shows that choice in simulation. The rehearsal was not repeated.
+**Still open.** If both are swamped, the boot is slow on either. And the rehearsal's silence was never traced to that choice.
+
+**Test.** `TestATakeoverAvoidsAStarvedReplica` shows that choice in simulation. `load/swamped_takeover.py` in `test/known` starves both survivors, and is expected to fail.

@@ -1,6 +1,6 @@
 # If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 15 s or more.
 
-Status: fixed. Rank C.
+Status: partly fixed. Rank C.
 
 **Found by** a tester, a model, at `846fa8e1`.
 
@@ -18,6 +18,7 @@ Imports on equal disks of 5 MB a second stayed in 3 runs of 3. In the two that w
 A second cause showed on real nodes: time counted only while the others committed every 750 ms, which busy disks do not. For a dead disk, one commit in the last 3 s now suffices.
 
 Such a load was served again after 39 s before, after 12, 32 and 34 s with the first part, and after 9.4, 13.3 and 13.4 s with both. The stack left after 7 s each time. The rest is its boot on disks that are behind their load, which the manual counts as a fault of its own.
-A file system without one device, or a device that others still use, keeps the earlier rule.
 
-**Tests.** `TestAnImportLeavesAHungDiskBesideBusyOnes` and `TestBusyDisksExcuseAHungOneOnlySoLong`, in `internal/lab/sim`.
+**Still open.** A file system without one device, or a device that others still use, keeps the earlier rule.
+
+**Tests.** `TestAnImportLeavesAHungDiskBesideBusyOnes` and `TestBusyDisksExcuseAHungOneOnlySoLong`, in `internal/lab/sim`. The first is expected to fail for a device that goes on counting.
