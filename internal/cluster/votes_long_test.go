@@ -27,7 +27,7 @@ func (n *node) stopForReboot(stopping ...peer.ID) {
 
 func TestAPreparedRebootHealsBesideAVoterThatHasOnlyJustDied(t *testing.T) {
 	nodes := newNodes(t, 3)
-	nodes[0].cfg.ProbeGap = 3 * time.Second // it waits for 30 s at most
+	nodes[0].cfg.ProbeGap = 2 * time.Second // it waits for 27 s
 	start(nodes...)
 	a := deployOn("shop", nodes...)
 	requireOnly(nodes, a)
@@ -72,3 +72,5 @@ func TestASwapThatNobodyConfirmsMayHaveTakenEffect(t *testing.T) {
 	close(cutOff)
 	require.ErrorIs(t, <-outcome, repair.ErrMayHaveLeft)
 }
+
+func TestTwoDrainsOfAnAppsReplicasHandOverInTurn(t *testing.T) { require.False(t, drainTwoReplicas(t)) }

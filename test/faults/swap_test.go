@@ -17,33 +17,39 @@ import (
 
 func TestAZoneThatStopsAmidAMoveLeavesTheAppItsQuorum(t *testing.T) {
 	t.Parallel()
-	for name, signals := range map[string]struct{ successor, mover syscall.Signal }{
-		"the successor leaves": {syscall.SIGTERM, syscall.SIGTERM}, "the mover leaves": {syscall.SIGKILL, syscall.SIGTERM}, "both crash": {syscall.SIGKILL, syscall.SIGKILL},
+	for name, signals := range map[string]zoneSignals{
+		"the successor stops": {syscall.SIGTERM, syscall.SIGTERM}, "the mover stops": {syscall.SIGKILL, syscall.SIGTERM}, "both crash": {syscall.SIGKILL, syscall.SIGKILL},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startInZones(t, "abcc")
-			home, zone := c.Nodes[0], c.Nodes[2:]
-			a := deployTenant(t, c, "tally", home)
-			before := a.writeAndRead(home)
-			awaitSpare(c, zone)
-			at := slices.IndexFunc(zone, func(n *dev.Node) bool { return slices.Contains(c.Status(a.name).Replicas, n.Name) })
-			mover, successor := zone[at], zone[1-at]
-
-			trained := c.Arm(mover, "repair.trained", "wait")
-			drained := inBackground(c.Command("drain", mover.Name).Run)
-			trained.Await()
-			successor.Signal(signals.successor)
-			<-successor.Exited()
-			trained.Release()
-			mover.Signal(signals.mover)
-			<-mover.Exited()
-			_ = drained()
-
-			require.Equal(t, before.Boot, a.writeAndRead(home).Boot)
-			require.Len(t, c.Status(a.name).Replicas, 3)
+			endZoneAmidMove(t, putInZones(harness.Start(t, harness.Options{Nodes: 4, Faults: true}), "abcc"), signals)
 		})
 	}
+}
+
+type zoneSignals struct{ successor, mover syscall.Signal }
+
+// endZoneAmidMove takes a cluster whose last two nodes share a zone.
+func endZoneAmidMove(t *testing.T, c *harness.Cluster, signals zoneSignals) {
+	home, zone := c.Nodes[0], c.Nodes[2:]
+	a := deployTenant(t, c, "tally", home)
+	before := a.writeAndRead(home)
+	awaitSpare(c, zone)
+	at := slices.IndexFunc(zone, func(n *dev.Node) bool { return slices.Contains(c.Status(a.name).Replicas, n.Name) })
+	mover, successor := zone[at], zone[1-at]
+
+	trained := c.Arm(mover, "repair.trained", "wait")
+	drained := inBackground(c.Command("drain", mover.Name).Run)
+	trained.Await()
+	successor.Signal(signals.successor)
+	<-successor.Exited()
+	trained.Release()
+	mover.Signal(signals.mover)
+	<-mover.Exited()
+	_ = drained()
+
+	require.Equal(t, before.Boot, a.writeAndRead(home).Boot)
+	require.Len(t, c.Status(a.name).Replicas, 3)
 }
 
 // awaitSpare waits until the directory's shards have spread over the zones, which the nodes had not at first.
@@ -62,9 +68,8 @@ func awaitSpare(c *harness.Cluster, zone []*dev.Node) {
 	})
 }
 
-// startInZones starts a node for each letter, which names its zone.
-func startInZones(t *testing.T, zones string) *harness.Cluster {
-	c := harness.Start(t, harness.Options{Nodes: len(zones), Faults: true})
+// putInZones restarts each node in the zone that its letter names.
+func putInZones(c *harness.Cluster, zones string) *harness.Cluster {
 	for i, n := range c.Nodes {
 		n.Argv = append(n.Argv, "--zone", zones[i:i+1])
 		c.Restart(n)

@@ -30,8 +30,8 @@ const (
 	stopDemotionTicks = 12
 	// stopDemotionTries allows for the hand-overs of the same stop, which move the lead.
 	stopDemotionTries = 6
-	// verdictTicks is time for a node that has just died to be listed as down for stopDemotionTicks.
-	verdictTicks = 30
+	// verdictTicks outlasts a restart. The node that waits keeps the quorum meanwhile, and a demoted voter could not once it has gone.
+	verdictTicks = 40
 	// demotionTimeout gives up on a pair that does not commit.
 	demotionTimeout = 10 * time.Second
 )
@@ -78,8 +78,8 @@ func (r *Repairer) DemoteBeforeStop(ctx context.Context) {
 	}
 }
 
-// DemoteBeforeReboot is DemoteBeforeStop for a node that knows of its reboot. It first waits until the voters
-// that are silent have answered, or have been away for long enough. isStopping fails for a node that is silent.
+// DemoteBeforeReboot is DemoteBeforeStop for a node that knows of its reboot. It first waits for the voters
+// that are silent to answer. isStopping fails for a node that is silent.
 func (r *Repairer) DemoteBeforeReboot(ctx context.Context, isStopping func(context.Context, peer.ID) (bool, error)) {
 	patience := r.ticks(verdictTicks)
 	if end, has := ctx.Deadline(); has {
@@ -92,7 +92,7 @@ func (r *Repairer) DemoteBeforeReboot(ctx context.Context, isStopping func(conte
 	r.DemoteBeforeStop(ctx)
 }
 
-// awaitsVerdict reports whether some group has one voter that has only just gone silent, and one that stays.
+// awaitsVerdict reports whether some group has one voter that is silent, and one that stays.
 func (r *Repairer) awaitsVerdict(ctx context.Context, isStopping func(context.Context, peer.ID) (bool, error)) bool {
 	pairs, nodes := map[[2]peer.ID]bool{}, map[peer.ID]bool{}
 	for _, id := range r.Groups.List() {
@@ -102,19 +102,19 @@ func (r *Repairer) awaitsVerdict(ctx context.Context, isStopping func(context.Co
 		}
 	}
 	var mu sync.Mutex
-	stays, hasJustGone := map[peer.ID]bool{}, map[peer.ID]bool{}
+	stays, isSilent := map[peer.ID]bool{}, map[peer.ID]bool{}
 	_ = askEach(ctx, slices.Collect(maps.Keys(nodes)), func(ctx context.Context, id peer.ID) error {
-		if n := r.Seats(id); n.Removed || n.AwayFor >= r.ticks(stopDemotionTicks) {
+		if r.Members.Removed(id) {
 			return nil
 		}
 		stops, err := isStopping(ctx, id)
 		mu.Lock()
 		defer mu.Unlock()
-		stays[id], hasJustGone[id] = err == nil && !stops, err != nil
+		stays[id], isSilent[id] = err == nil && !stops, err != nil
 		return nil
 	})
 	for pair := range pairs {
-		if stays[pair[0]] && hasJustGone[pair[1]] || stays[pair[1]] && hasJustGone[pair[0]] {
+		if stays[pair[0]] && isSilent[pair[1]] || stays[pair[1]] && isSilent[pair[0]] {
 			return true
 		}
 	}

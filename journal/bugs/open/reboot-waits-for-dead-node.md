@@ -7,7 +7,10 @@ Status: partly fixed. Rank C.
 **Cause.** A rebooted replica [may be on an old disk](../../design/old-disks.md), so it waits for both other voters. Only one that has been demoted is not waited for, and a demotion takes both that stay.
 
 **Fixed: a death just before a prepared reboot.** A stop demoted only a voter that had been listed as down for 12 s, which is about 20 s after its death. After `prepare-reboot`, and so in each roll of reboots, the stop now asks its fellow voters once it has handed its apps over.
-If one is silent and the other stays, it waits until that one answers or can be demoted. That costs such a stop up to 30 s, also where an operator stops prepared nodes one after another. A plain stop does not wait, since a plain restart needs only one other voter.
+If one is silent and the other stays, it waits up to 40 s for that one to answer, keeping the quorum meanwhile, and then demotes it. A plain stop does not wait, since a plain restart needs only one other voter.
+
+**Its cost.** Such a stop takes up to 40 s longer, also where an operator stops prepared nodes one after another. And if the silent node returns after that without having rebooted, it is no help until the reboot has ended, where it used to make a quorum.
+A tester, a model, showed that with an absence of 18 s, when the wait ended as soon as a demotion was allowed. The longer wait covers a restart, but any demotion has such a case. It trades an outage as long as a reboot for one that lasts until a person comes, and most absences of over 40 s outlast a reboot.
 
 **No safe fix for the rest,** from what the nodes know. Call the rebooted node R, the dead one D and the third V. In one world nothing has happened since R's disk was last written. In another V was cut off, R and D acknowledged a write, and R's disk was put back.
 R and V have the same disks and memories in both, and hear only each other. To serve in the first is to lose the write in the second. `remove` is the operator's word that it is the first.
