@@ -87,7 +87,7 @@ func aRepositoryIsBuiltAndRebuilt(t *testing.T, c *harness.Cluster, name string)
 	requireWakesWith(t, c, name, "hello,one,90")
 	require.Equal(t, "deploy "+first, releases(t, c, name)[0].Note)
 
-	require.Contains(t, deployed(t, c, name, repository), "--> Install: npm ci")
+	require.Regexp(t, "--> Install: npm cache clean .* && npm ci", deployed(t, c, name, repository), "its lock names a local archive")
 	for _, node := range c.Nodes {
 		c.Tidewell("move", name, node.Name)
 		require.Equal(t, "90", c.Tidewell("run", name, "--", "node", "-p", "process.env.RUNTIME"))
