@@ -22,6 +22,9 @@ type lenders struct {
 // mostPinned is how many versions may have their folders kept in memory by commands.
 const mostPinned = 2
 
+var errTooManyPinned = errors.New("commands that still run keep the scratch folders of two earlier starts of the app, " +
+	"so this one cannot share the running app's: end the oldest commands, or wait for them")
+
 // awaitLenders admits one command at a time, so that two which begin together meet. Call done once it has its folders.
 //
 // Running commands come first for /tmp, since one may hold a lock in that of a version which has gone since.
@@ -47,6 +50,9 @@ func (a *appPart) awaitLenders(ctx context.Context, p program) (_ lenders, done 
 	if a.isUp() && (pinned[a.process.cell] || len(pinned) < mostPinned) {
 		web, cell = []*process{a.process}, a.process.cell
 		a.process.hasLent.Store(true)
+	} else if a.isUp() && a.process.version == p.version && len(p.folders.Scratch) > 0 {
+		<-a.borrowing
+		return lenders{}, nil, errTooManyPinned
 	}
 	// An image's /tmp is a part of its files.
 	lacksSeed := func(other *process) bool { return p.seedsTmp && other.folders.Bundle != p.folders.Bundle }

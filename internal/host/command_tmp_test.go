@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -53,8 +52,8 @@ func TestACommandClearsTheAppsScratchFolder(t *testing.T) {
 	require.Empty(t, s.mustRun("ls cache; ls /tmp"), "a release that is not live yet has its own")
 }
 
-// holdLock returns once a command has the lock, which it keeps until the test ends.
-func (s *testStack) holdLock(path string) {
+// holdLock returns once a command has the lock, which it keeps until it or the test is ended.
+func (s *testStack) holdLock(path string) (end func()) {
 	input, keeper := io.Pipe()
 	said, output := io.Pipe()
 	spec := RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell("flock -n " + path + " sh -c 'echo; cat'"), Stdin: input, Stdout: output}
@@ -64,9 +63,11 @@ func (s *testStack) holdLock(path string) {
 		_, err := s.Run(s.context(), spec)
 		_ = output.CloseWithError(err)
 	}()
-	s.t.Cleanup(func() { _ = keeper.Close(); <-ended })
+	end = func() { _ = keeper.Close(); <-ended }
+	s.t.Cleanup(end)
 	_, err := said.Read(make([]byte, 1))
 	require.NoError(s.t, err)
+	return end
 }
 
 func TestALockInTmpKeepsCommandsApartWhateverTheAppDoes(t *testing.T) {
@@ -108,10 +109,30 @@ func TestWhatCommandsLeaveInTmpCostsNeitherLaterOnesNorTheWokenApp(t *testing.T)
 func TestCommandsKeepTheFoldersOfFewVersions(t *testing.T) {
 	t.Parallel()
 	s := scratchStack(t)
+	writePage := func() { s.eval(`require("fs").writeFileSync("cache/page", "")`) }
+	var endCommand func()
+	for version := range mostPinned {
+		writePage()
+		endCommand = s.holdLock(fmt.Sprint("/tmp/lock", version))
+		require.Contains(t, s.mustRun("ls cache"), "page")
+		s.spec.Release.Version++
+		s.SetRelease(s.spec.Release, s.spec.BundleDir)
+	}
+	writePage()
+	_, err := s.Run(s.context(), RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell("true")})
+	require.ErrorIs(t, err, errTooManyPinned)
+
+	endCommand()
+	require.Contains(t, s.mustRun("ls cache"), "page")
+}
+
+func TestAnAppWithoutScratchFoldersRunsCommandsBesideThoseOfAnyVersions(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
 	for version := range mostPinned + 1 {
-		s.eval(`require("fs").writeFileSync("cache/page", "")`)
+		s.eval("1")
 		s.holdLock(fmt.Sprint("/tmp/lock", version))
-		require.Equal(t, version < mostPinned, strings.Contains(s.mustRun("ls cache"), "page"))
+		require.Contains(t, s.mustRun("ls /tmp"), "lock0")
 		s.spec.Release.Version++
 		s.SetRelease(s.spec.Release, s.spec.BundleDir)
 	}

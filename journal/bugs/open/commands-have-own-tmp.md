@@ -8,6 +8,6 @@ Status: fixed. Rank B.
 
 **Fix.** A command mounts the `/tmp` of a running command, or else the app's, and the scratch folders of the app, or else of a running command of its release. [The choice](../../design/commands-tmp.md) has the other ways.
 
-**Cost.** What a command leaves in `/tmp` now stays, as on any machine. It counts against the 128 MiB that a sleep saves, and [at first cost more](../fixed/commands-files-cost-memory.md). The caches of npm and Bun are still each command's own.
+**Cost.** What a command leaves in `/tmp` now stays, as on any machine. It counts against the 128 MiB that a sleep saves, and [at first cost more](../fixed/commands-files-cost-memory.md). The caches of npm and Bun are still each command's own. While commands keep the scratch folders of two earlier starts of the app, a new one is refused, and told why.
 
 **Tests** in `internal/host`: `TestACommandSharesTheAppsTmp`, `TestACommandClearsTheAppsScratchFolder` and `TestALockInTmpKeepsCommandsApartWhateverTheAppDoes`.
