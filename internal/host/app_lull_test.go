@@ -9,6 +9,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/front/upstream"
+	"tidewell/internal/known"
 	"tidewell/internal/wait"
 )
 
@@ -48,13 +49,13 @@ func TestARequestBesideAnEndlessStreamGetsItsOwnGrace(t *testing.T) {
 	<-over
 }
 
-func TestALongPollBesideAStreamHoldsOnlyItsOwnRoute(t *testing.T) {
-	t.Parallel()
+// stopBesideAPoll returns a stack whose stop waits for a poll that came beside a stream, and what ends both the poll and the wait.
+func stopBesideAPoll(t *testing.T, route string) (_ *testStack, end func()) {
 	s := puppetStack(t, Options{})
 	s.eval("1")
 	stream, err := s.Dial(s.context(), app.Web)
 	require.NoError(t, err)
-	defer stream.Close()
+	t.Cleanup(func() { _ = stream.Close() })
 	looked, goOn, lulled := make(chan struct{}), make(chan struct{}), make(chan func())
 	s.Instance.spec.CloseIdle = func() { looked <- struct{}{}; <-goOn }
 	go func() {
@@ -62,7 +63,7 @@ func TestALongPollBesideAStreamHoldsOnlyItsOwnRoute(t *testing.T) {
 		lulled <- release
 	}()
 	<-looked
-	leavePoll, err := s.EnterRoute(s.context(), "GET /rooms/1/poll")
+	leavePoll, err := s.EnterRoute(s.context(), route)
 	require.NoError(t, err)
 	poll, err := s.Dial(s.context(), app.Web)
 	require.NoError(t, err)
@@ -74,7 +75,18 @@ func TestALongPollBesideAStreamHoldsOnlyItsOwnRoute(t *testing.T) {
 			require.FailNow(t, "all have waited for the poll")
 		}
 	}
+	return s, func() {
+		require.NoError(t, poll.Close())
+		leavePoll()
+		s.Instance.spec.CloseIdle = func() {}
+		close(goOn)
+		(<-lulled)()
+	}
+}
 
+func TestALongPollBesideAStreamHoldsOnlyItsOwnRoute(t *testing.T) {
+	t.Parallel()
+	s, end := stopBesideAPoll(t, "GET /rooms/1/poll")
 	leave, err := s.EnterRoute(s.context(), "GET /")
 	require.NoError(t, err)
 	require.Equal(t, "2", s.eval("2"))
@@ -84,11 +96,20 @@ func TestALongPollBesideAStreamHoldsOnlyItsOwnRoute(t *testing.T) {
 	_, err = s.EnterRoute(briefly, "GET /rooms/2/poll")
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
-	require.NoError(t, poll.Close())
-	leavePoll()
-	s.Instance.spec.CloseIdle = func() {}
-	close(goOn)
-	(<-lulled)()
+	end()
 	_, err = s.EnterRoute(s.context(), "GET /rooms/2/poll")
 	require.NoError(t, err)
+}
+
+func TestAQuickRequestOnALongPollsRouteIsServedDuringADeploy(t *testing.T) {
+	t.Parallel()
+	s, end := stopBesideAPoll(t, "POST /graphql")
+	defer end()
+	ctx, cancel := context.WithTimeout(s.context(), time.Second)
+	defer cancel()
+	known.Bug(t, "long-poll-holds-stop-first-deploy", func(t known.T) {
+		leave, err := s.EnterRoute(ctx, "POST /graphql")
+		require.NoError(t, err)
+		leave()
+	})
 }

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank B.
 
-**Found by** a tester, a model, 13 minutes after [a fix for slow wakes](few-cached-keys-slow-wake.md) had brought it. No release has it.
+**Found by** a tester, a model, 13 minutes after [a fix for slow wakes](../open/tracking-client-slows-wake.md) had brought it. No release has it.
 
 **How it showed.** With node-redis 5 holding 30,000, 150,000 and 600,000 keys, the first request found 33, 43 and 15 of 100 expired sessions valid, and took 0.2 to 2.3 s.
 

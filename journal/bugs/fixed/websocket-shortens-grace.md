@@ -8,6 +8,6 @@ Status: fixed. Rank C.
 
 **Fix.** After those 30 s new requests are held, and the ones that came meanwhile get their own 30 s. WebSockets and event streams are not waited for again, or an app that always has some would be down for 30 s in each deploy.
 
-**Cost.** Requests are held for as long as the slowest of those lasts, as they are without a WebSocket. Beside a stream and a long poll a second tester, a model, saw 11 to 17 s of 503, where the poll used to be cut. [That is fixed](long-poll-holds-stop-first-deploy.md). An event stream that begins in the last seconds still has only 3 s.
+**Cost.** Requests are held for as long as the slowest of those lasts, as they are without a WebSocket. Beside a stream and a long poll a second tester, a model, saw 11 to 17 s of 503, where the poll used to be cut. [That is partly fixed](../open/long-poll-holds-stop-first-deploy.md). An event stream that begins in the last seconds still has only 3 s.
 
 **Test.** `TestARequestBesideAnEndlessStreamGetsItsOwnGrace`.
