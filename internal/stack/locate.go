@@ -68,6 +68,9 @@ func (a Ask) timed() Ask {
 	return a
 }
 
+// isForVerb reports whether a verb will enter the stack on the node that answers.
+func (a Ask) isForVerb() bool { return a.Wake == "" && a.Cause != "" }
+
 func (a Ask) arrival() time.Time { return time.Now().Add(-a.Waited) }
 
 // firstArrival returns since when the request is known to wait. Its ask may have been so long on its way that
@@ -131,7 +134,11 @@ func (m *Manager) serveHere(ctx context.Context, ask Ask, epoch uint64) (reply, 
 		if err != nil {
 			return reply{}, declined(err)
 		}
-		return reply{m.answerHere(ask.ID), m.newerThan(epoch, state)}, m.declineWithoutImages(ctx, ask.ID, state)
+		got := reply{m.answerHere(ask.ID), m.newerThan(epoch, state)}
+		if err := m.declineWithoutImages(ctx, ask.ID, state); err != nil || got.Newer != nil || !ask.isForVerb() || m.Active(ask.ID) {
+			return got, err
+		}
+		return got, m.declineWithoutPostgres(ctx, ask.ID, state) // as its visit would, which would send it back
 	}
 	if isSite, err := m.servesSite(ctx, ask); isSite {
 		return reply{Answer: m.answerHere(ask.ID)}, err

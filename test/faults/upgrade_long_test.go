@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -83,8 +82,7 @@ func TestARealUpgradeMeetsTheOtherVerbs(t *testing.T) {
 	lacking.Argv = plainArgv
 	c.Restart(lacking)
 	require.Contains(t, c.Refused("move", a.name, lacking.Name), "install postgresql-"+laterMajor)
-	said, err := c.Command("move", a.name, c.Nodes[0].Name).CombinedOutput()
-	known.Race(t, "move-bounces-off-home-without-postgres", func(t known.T) { require.NoError(t, err, "%s", said) })
+	c.Tidewell("move", a.name, c.Nodes[0].Name)
 	a.writeAndRead(c.Live())
 
 	c.Tidewell("mark", a.name, "new")

@@ -87,7 +87,7 @@ func TestADatabaseGetsAVersionThatAllHaveAndRunsOnlyWhereThatIs(t *testing.T) {
 	require.Equal(t, first, c.Owner("hello"))
 
 	first.Kill()
-	first.Argv = append([]string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs none /usr/lib/postgresql && exec "$@"`, "-"}, first.Argv...)
+	first.Argv = withoutUsualPostgres(first.Argv)
 	c.Restart(first)
 	require.Equal(t, "kept", c.SQL("hello", "SELECT note FROM notes"))
 	require.NotEqual(t, first, c.Owner("hello"))
@@ -96,4 +96,25 @@ func TestADatabaseGetsAVersionThatAllHaveAndRunsOnlyWhereThatIs(t *testing.T) {
 		require.Error(t, err)
 		return strings.Contains(string(output), "install postgresql-")
 	})
+}
+
+func TestAVerbLeavesAHomeThatHasLostTheDatabasesPostgres(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	home := c.Nodes[0]
+	c.Deploy("hello", harness.NodeApp(t, nil), "--node", home.Name)
+	c.SQL("hello", "CREATE TABLE notes AS SELECT 'kept' AS note")
+	c.Tidewell("sleep", "hello")
+	require.Equal(t, home, c.Owner("hello"))
+
+	home.Kill()
+	home.Argv = withoutUsualPostgres(append(home.Argv, "--postgres-bin", laterPostgres(t)))
+	c.Restart(home)
+	c.Tidewell("run", "hello", "--", "true")
+	require.NotEqual(t, home, c.Owner("hello"))
+	require.Equal(t, "kept", c.SQL("hello", "SELECT note FROM notes"))
+}
+
+func withoutUsualPostgres(argv []string) []string {
+	return append([]string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs none /usr/lib/postgresql && exec "$@"`, "-"}, argv...)
 }

@@ -1,11 +1,13 @@
-# `move` can fail with "its home keeps moving" just after a node has restarted without the database's PostgreSQL.
+# `move`, `run` and other verbs failed with "its home keeps moving" after the app's home had restarted without the database's PostgreSQL.
 
-Status: open. Rank C.
+Status: fixed. Rank C.
 
-**Found by** the developers, who are models, in two runs of two of a long test. Nothing is lost.
+**Found by** the developers, who are models, in two runs of two of a long test. Nothing was lost. It lasted until a request took the app to another replica.
 
-**Likely cause,** by reading. That node was the app's last home. It [declines the stack](../fixed/app-placed-without-its-postgres.md) and names another replica, whose search leads back to it. A verb wakes no part, so nobody takes over.
+**Cause.** The home [declined the stack](../fixed/app-placed-without-its-postgres.md) and sent the verb to another replica. That one asked the home first, in a way that wakes no part, and to such a question the home still answered with itself.
 
-**Not attempted.** We did not learn whether it lasts. A request to the app takes it to another replica.
+**Fix.** The home declines that question too, if it comes from a verb and the stack does not run there. So the other replica takes over. A mere look, as for `status`, still finds the home.
 
-**Test.** `TestARealUpgradeMeetsTheOtherVerbs` (long), in which that step may fail.
+**Cost.** None while all nodes have the same versions.
+
+**Tests.** `TestAVerbLeavesAHomeThatHasLostTheDatabasesPostgres`, and a step of `TestARealUpgradeMeetsTheOtherVerbs` (long).
