@@ -95,7 +95,6 @@ On a quiet machine of 32 vCPUs, `--quick` with its flood of 20 s, three runs eac
 | The same, but answers lose under a third of a second each second, as when an upstream slows | Nothing, until they take 5 s or clients leave. It lifts a limit that makes them no faster |
 | After 2.5 s, fewer come than are answered, or under 1.8 times as many and the queue has grown by less than 4 s | Sends the held ones on: it was a burst |
 | After 2.5 s, more than that | Answers the excess with `503`, half a second late, so that clients who retry at once do not spin |
-| Clients have left a queue unanswered, and another wave comes on their routes | [Refuses what would wait too long](waves.md), for a minute |
 | 1,000 requests have waited for a minute, and none was answered | Sends one a second, and refuses the rest, until the app answers any |
 
 ## What passes the limit

@@ -1,10 +1,10 @@
-# Waves are cut by the app's backlog
+# Cutting waves by the app's backlog, and why it was undone
 
-Topic: Speed under load. Once clients have left a queue unanswered, a wave on their routes gets only what the app can answer in time. The limit itself is unchanged. Stands: yes.
+Topic: Speed under load. Once clients had left a queue unanswered, a wave on their routes got only what the app could answer in time. That cured waves, and refused an app that had recovered. Stands: no.
 
 **Problem.** A burst is sent on, and a lull lifts the limit. So [waves could leave an app answering nobody](../bugs/open/waves-lose-the-limit.md). An earlier cure kept the limit up, and was undone because it refused long polls.
 
-**The design.** Requests are numbered as they are sent. An answer says that only later ones are left, and a client who leaves says that at least those are. With the rate that the last limit found, that gives the backlog, and each answer corrects it.
+**The design** is in `328741b2`. Requests are numbered as they are sent. An answer says that only later ones are left, and a client who leaves says that at least those are. With the rate that the last limit found, that gives the backlog, and each answer corrects it.
 A request is refused if all of these hold:
 
 - Its route was answered from a limited queue. Parts of a path that have a digit count as the same.
@@ -50,3 +50,15 @@ Once it has learnt, nobody waits in vain. The node sees a client's leaving only 
 - **Refusing beside the limit.** Its trials then lacked a queue, and an app with slow workers was still slow 2 s after a steady overload, in 3 seeds of 12.
 - **Trusting the model.** Through the real proxy the first version answered 213, 62, 0 and 0 of four waves, since the line was dropped between them. It now answers 218, and then 138 of each.
 - **Renewing the minute by refusals** was not built. An app that has become able to take more would then be held to its old rate for ever.
+
+## Why it was undone
+
+A tester, a model, found two harms on a real node. The release refused nothing in either.
+
+| After one overload whose clients left | Refused |
+|---|---|
+| The app has recovered, or has a new release, and gets a steady 100 requests a second that take 300 ms side by side | For a minute: 22% if its old rate was 10 a second, and 84% if it was 3 |
+| Long polls on the same path, whose clients leave | 65%, with no end, since they renew the minute |
+
+Our own runs had missed both: the model's apps never got quicker, and its polls on that path were refused by the limit anyway.
+The rate could be raised by answers, and the minute be renewed only after one. But a recovered app would still be refused until it had shown its rate, and polls for one minute. Each cure so far has traded this bug for refusals of an app that is well.

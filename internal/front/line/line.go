@@ -3,7 +3,7 @@
 // Many open requests prove nothing: they may be long polls, or the app may be slow and take any number at once.
 // So a line limits nothing until it has seen a queue grow (onset.go). It then lets in as many as the app
 // can answer soon (limit.go), and holds the others. They are refused only if more keep coming than are answered.
-// Routes that pass the queue by are let past the limit (lane.go). Waves are cut once they have swamped the app (backlog.go).
+// Routes that pass the queue by are let past the limit (lane.go).
 package line
 
 import (
@@ -39,7 +39,6 @@ type Line struct {
 	onsets [len(quickAnswers)]onset
 	limit  *limit // nil while there is none
 
-	backlog           backlog
 	reviewing         bool
 	arrivals, answers [2]int // since the last review, and in the one before
 	heldSince         time.Time
@@ -54,7 +53,6 @@ type Ticket struct {
 	place   *list.Element
 	since   time.Time  // it was let in, or held
 	ahead   int        // how many were inside then
-	number  int        // in the backlog
 	verdict chan error // nil unless it was held
 
 	wasLetIn, ended, overtaken, pastLimit bool
@@ -76,8 +74,6 @@ func (l *Line) Join(route Route) (*Ticket, error) {
 		l.limit.demand.arrivals++
 	}
 	switch {
-	case l.backlog.refuses(route, now, l.held.Len()) && now.Sub(l.refusedAt) >= calmTime: // or else the limit is at work, and its trials need a queue
-		return nil, ErrOverloaded
 	case l.hasRoom():
 		l.letIn(t, now)
 		return t, nil
@@ -128,10 +124,6 @@ func (t *Ticket) Answered() {
 		l.answers[0]++
 		if !t.overtaken {
 			l.record.note(now, took)
-			if l.limit != nil && took >= quickAnswers[0] {
-				l.backlog.learn(t, now, l.limit.bestRate)
-			}
-			l.backlog.answered(t, now)
 		}
 		if t.excused && l.limit == nil {
 			clear(l.onsets[:])
@@ -197,7 +189,7 @@ func (t *Ticket) ShutOut() {
 // Abandoned says that the client has left after the request was sent. Most apps work on regardless, so it keeps its place for a while.
 func (t *Ticket) Abandoned() {
 	t.end(func(l *Line, now time.Time) {
-		if l.backlog.abandoned(t, now); l.limit != nil {
+		if l.limit != nil {
 			l.gaveUpAt = now
 			l.limit.abandoned(now, now.Sub(t.since))
 			return
@@ -250,7 +242,6 @@ func (l *Line) hasRoom() bool { return l.limit == nil || l.inside.Len() < l.limi
 func (l *Line) letIn(t *Ticket, now time.Time) {
 	t.since, t.ahead, t.wasLetIn = now, l.inside.Len(), true
 	t.place = l.inside.PushBack(t)
-	l.backlog.letIn(t, now)
 }
 
 func (l *Line) fill(now time.Time) {

@@ -38,7 +38,6 @@ type party struct {
 	weight, standing int                       // of those that are open, and of those that stand
 	line             atomic.Pointer[line.Line] // nil until they are a crowd
 	muteness         muteness
-	lingers          bool // a timer will forget it
 }
 
 // requestBytes is about the memory that an open request takes on one node.
@@ -104,7 +103,7 @@ func (l *lobby) stand(hold context.Context, x *exchange) bool {
 	return true
 }
 
-// partyOf needs l.mu.
+// partyOf and forgetIfEmpty need l.mu.
 func (l *lobby) partyOf(name string) *party {
 	p := l.parties[name]
 	if p == nil {
@@ -114,27 +113,9 @@ func (l *lobby) partyOf(name string) *party {
 	return p
 }
 
-// forgetIfEmpty needs l.mu. An app may still be at work for clients who have left, so what its line knows of that is kept for a while.
 func (l *lobby) forgetIfEmpty(name string, p *party) {
-	if p.open+p.standing > 0 {
-		return
-	}
-	var next *line.Line
-	var lasts time.Duration
-	if last := p.line.Load(); last != nil {
-		next, lasts = last.Successor()
-	}
-	if p.line.Store(next); next == nil {
+	if p.open+p.standing == 0 {
 		delete(l.parties, name)
-	} else if !p.lingers {
-		p.lingers = true
-		time.AfterFunc(lasts, func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			if p.lingers = false; l.parties[name] == p {
-				l.forgetIfEmpty(name, p)
-			}
-		})
 	}
 }
 

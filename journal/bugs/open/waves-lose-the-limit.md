@@ -1,6 +1,6 @@
 # An overload that comes in waves can leave an app working only for clients who have left.
 
-Status: fixed. Rank C.
+Status: open. Rank C.
 
 **Found by** a tester, a model, as a lead, and shown in the model of `internal/front/line`. The numbers are the model's unless said otherwise.
 
@@ -26,10 +26,8 @@ Demanding 1.8 times the app's rate of a wave, with or without a least count, sti
 
 **It had also missed** waves of 2 s at six or ten times the app's rate. Each is over before it can be told from a burst, which is promised to be sent on.
 
-**A second cause,** which the model lacks: the proxy drops an app's line whenever no request is open, as in a lull after all clients have left.
+**A second cause,** which the model lacks: the proxy drops an app's line whenever no request is open, as in a lull after all clients have left. On a real node, waves of 600 requests in 2 s of every 7 got 212 answers from the first, and none from the next ten.
 
-**Fix.** [The line keeps count of the app's backlog](../../design/waves.md), by the routes that were answered from its queue. Once eight of their clients have left in a row, a wave on those routes is cut at what the app can answer in time. That outlasts the limit and the line.
+**A second fix that was undone** [counted the app's backlog by route](../../design/waves.md). It cured all 210 runs of the model, and those real waves. But it refused an app that had recovered for a minute, and long polls on the same path without end.
 
-**Cost.** It is learnt anew each minute, from one wave that is lost. A second burst within a minute of one whose clients left is partly refused, where it was sent on.
-
-**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering`, which now has the steep waves too, `TestAnAppGoesOnAnsweringWavesBetweenWhichNoRequestIsOpen` and `TestABurstThatItsClientsLeftIsNotHeldAgainstAnotherRoute`.
+**Tests.** `TestAnAppThatIsOverloadedInWavesGoesOnAnswering` and `TestShortSteepWavesStillSwampAnApp` are expected to fail.
