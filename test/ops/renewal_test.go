@@ -295,3 +295,20 @@ func TestAVisitorWhoMeetsASleepersRenewalGetsTheOldImage(t *testing.T) {
 		})
 	}
 }
+
+func TestASleeperThatCannotRunTwiceIsStoppedForItsRenewal(t *testing.T) {
+	t.Parallel()
+	c := startUpdatableWith(t, harness.Options{Nodes: 1, NodeFlags: []string{"--renew-within", "2s"}})
+	c.Deploy("lone", harness.Folder(t, map[string]string{"Procfile": "web: node server.js", "server.js": `const cache = require("net").connect(6379, "127.0.0.1")
+cache.write("client list\r\nclient setname lone\r\n")
+cache.once("data", clients => {
+	if (clients.includes("name=lone")) process.exit(1)
+	require("http").createServer((req, res) => res.end()).listen(process.env.PORT)
+})`}), "--idle", "1h")
+	c.Sleep("lone")
+	update(t, runtimeFiles(t)[1:2], c.Nodes...)
+	awaitRenewed(t, c, "lone")
+	log, err := os.ReadFile(c.Nodes[0].LogPath())
+	require.NoError(t, err)
+	require.Contains(t, string(log), "stack was not renewed", "its successor must have met it")
+}

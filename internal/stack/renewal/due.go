@@ -29,6 +29,8 @@ type waiting struct {
 	// cacheMustChange keeps the cache from waiting as long as an outdated one would.
 	cacheMustChange bool
 	retry           time.Time // after a renewal that failed
+	// hasFailed has a sleeper's app stop the next time. It may be one that cannot run twice.
+	hasFailed bool
 	// inFlux says that it was waking or falling asleep. Its parts then count as before, or each sleep could begin their periods anew.
 	inFlux bool
 	used   time.Time // last

@@ -93,7 +93,7 @@ func (r *renewer) survey(ctx context.Context) {
 		failpoint.HitFor(id.Name(), "survey.peeked")
 		r.Boots.Note(ctx, id, state.State)
 		release, _ := state.Release()
-		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry}
+		w := waiting{parts: map[app.Part]age{}, cacheMustChange: state.CacheMustChange(), retry: r.waiting[id].retry, hasFailed: r.waiting[id].hasFailed}
 		needs := r.Host.Needs(id, state.Sealed, release)
 		w.inFlux = wasInFlux || r.isInFlux(id) || len(r.waiting[id].parts) > 0 && r.hasMovedOn(id, wasAwake, state.State)
 		for _, name := range app.Parts {
@@ -201,7 +201,7 @@ func (r *renewer) renewDue(ctx context.Context) {
 			return
 		case !errors.Is(err, stack.ErrSleepCancelled) && !errors.Is(err, stack.ErrDeploying):
 			r.Logger.Warn("stack was not renewed", "stack", id, "error", err)
-			w.retry = time.Now().Add(r.Within / 20)
+			w.retry, w.hasFailed = time.Now().Add(r.Within/20), true
 			r.waiting[id] = w
 		}
 	}
@@ -213,5 +213,5 @@ func (r *renewer) renew(ctx context.Context, id app.ID, w waiting, due step, awa
 	if due == replaceApp {
 		return []app.Part{app.Web}, verb.RenewApp(ctx, r.Stacks, id)
 	}
-	return w.outdated(), verb.Renew(ctx, r.Stacks, id, w.outdated(), awake)
+	return w.outdated(), verb.Renew(ctx, r.Stacks, id, verb.Renewal{Parts: w.outdated(), Evict: awake, StopApp: w.hasFailed && !awake})
 }
