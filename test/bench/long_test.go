@@ -14,6 +14,7 @@ import (
 
 	"tidewell/examples"
 	"tidewell/internal/lab/bench"
+	"tidewell/internal/lab/report"
 	"tidewell/test/harness"
 )
 
@@ -64,4 +65,13 @@ func TestAnOverloadedAppFailsNoNeighbour(t *testing.T) {
 	config := tiny(t, []string{"node"}, "overload")
 	config.Flood = 6 * time.Second
 	requireNoMiss(t, config, map[string]int{"calm": 3})
+}
+
+func TestGoodputIsCountedAtEachLoad(t *testing.T) {
+	config := tiny(t, []string{"node"}, "goodput")
+	config.Sleepers, config.Idle, config.OwnTimer, config.Flood, config.Loads = 6, time.Second, true, 6*time.Second, []float64{0.5, 2}
+	results, err := bench.Run(t.Context(), config, t.Output())
+	require.NoError(t, err)
+	require.Zero(t, results.Count(report.Failed)+results.Count(report.Cold))
+	require.True(t, slices.ContainsFunc(results.Series, func(s *report.Series) bool { return s.Name == "at 2x"+report.Next }))
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -52,7 +53,7 @@ func (r *run) goodput(ctx context.Context) error {
 	r.holdsNoneAwake = true
 	stacks, err := r.provide(ctx, specs)
 	if err == nil {
-		err = each(ctx, stacks, setupParallel, r.seal)
+		err = each(ctx, stacks, setupParallel, func(ctx context.Context, s *stack) error { return errors.Join(r.refill(ctx, s), r.seal(ctx, s)) })
 	}
 	if err != nil {
 		return err
