@@ -12,6 +12,7 @@ import (
 
 	"tidewell/internal/app"
 	"tidewell/internal/engine/image"
+	"tidewell/internal/pace"
 )
 
 // part takes one of a stack's three through its life. It is embedded in its kind, whose hooks it calls on the way.
@@ -105,7 +106,7 @@ func (p *part) launch() {
 	ahead := p.ahead
 	p.begin(s)
 	p.ahead, p.last, p.heldKeys = nil, nil, nil
-	p.status = PartStatus{Note: s.note, Failure: p.status.Failure, Crashed: p.status.Crashed, Asked: time.Now()}
+	p.status = PartStatus{Note: s.note, Failure: p.status.Failure, TurnedAway: p.status.TurnedAway, Crashed: p.status.Crashed, Asked: time.Now()}
 	in.spawn(func() {
 		defer close(s.done)
 		defer cancel(nil)
@@ -125,6 +126,7 @@ func (p *part) launch() {
 		if err == nil {
 			p.install(proc)
 		} else if p.status.Note = s.err.Error(); ctx.Err() == nil {
+			p.status.TurnedAway = errors.Is(err, pace.ErrBusy) && (p.status.Failure == "" || p.status.TurnedAway)
 			p.status.Failure = p.status.Note
 			p.kind.noteFailure(s.err)
 		}
@@ -135,7 +137,7 @@ func (p *part) launch() {
 func (p *part) install(proc *process) {
 	p.serve(proc)
 	p.last, p.backOff = proc, backOff{}
-	p.status.Origin, p.status.Ready, p.status.Failure = FromBoot, time.Now(), ""
+	p.status.Origin, p.status.Ready, p.status.Failure, p.status.TurnedAway = FromBoot, time.Now(), "", false
 	if proc.pager != nil {
 		p.status.Origin = FromImage
 	}

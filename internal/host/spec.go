@@ -124,6 +124,8 @@ type PartStatus struct {
 	Note string `json:"note,omitempty"`
 	// Failure says why the part could not start, or how the app ended unasked. It lasts until the part is up again.
 	Failure string `json:"-"`
+	// TurnedAway says that the Failure is only that its node was too busy to start it.
+	TurnedAway bool `json:"-"`
 	// Crashed has the last two times in this instance that the app ended unasked, the later first.
 	Crashed [2]time.Time `json:"-"`
 	// Relieved says that it came up while its predecessor served, so that no request has waited for it.

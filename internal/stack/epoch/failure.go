@@ -20,7 +20,7 @@ func (e *Epoch) Failure(state ledger.State) string {
 	if instance := e.Running(); instance != nil {
 		parts := instance.Parts()
 		for _, name := range app.Parts {
-			if failure := parts[name].Failure; failure != "" {
+			if failure := parts[name].Failure; failure != "" && !parts[name].TurnedAway {
 				return FirstLine(failure)
 			}
 		}
