@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,11 +120,12 @@ func TestLoadsBesideAProcessLeaveItSomeCores(t *testing.T) {
 	}
 	var loads sync.WaitGroup
 	var copying, pages atomic.Int64
-	callers := BesideCores() + 2
+	most := min((3*runtime.NumCPU()+3)/4, 12) // stated here, so that a change of BesideCores cannot loosen it
+	callers := most + 2
 	for range callers {
 		loads.Go(func() {
 			assert.NoError(t, img.LoadBeside(t.Context(), pace.WorkingSet, wants, func(_ int, _ uint64, content []byte) error {
-				assert.LessOrEqual(t, int(copying.Add(1)), BesideCores())
+				assert.LessOrEqual(t, int(copying.Add(1)), most)
 				time.Sleep(time.Millisecond) // the others would come meanwhile
 				copying.Add(-1)
 				pages.Add(int64(len(content) / PageSize))
