@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -274,4 +275,41 @@ func TestNoRequestIsRefusedWhileAQuickDiskLoadsItsApp(t *testing.T) {
 	}
 	require.Zero(t, refusals(2000*megabyte))
 	require.Positive(t, refusals(250*megabyte), "there a load may take any time")
+}
+
+// The storm is the benchmark's: 40 wakes in 4 s, 16 of them in the first second. The slow disk needs 18 s for them.
+func TestAStormOnACrawlingDiskRefusesOnlyWhatItCannotRead(t *testing.T) {
+	const wakes, workingSetMB, faults = 40, 20, 80
+	storm := func(bytesPerSecond int) (refused int) {
+		synctest.Test(t, func(t *testing.T) {
+			tr := newTraffic(t, 0)
+			tr.stream(t, 500, 2e9)
+			tr.bytesPerSecond = bytesPerSecond
+			var waking sync.WaitGroup
+			var refusals atomic.Int64
+			for i := range wakes {
+				waking.Go(func() {
+					stack, began := strconv.Itoa(i), time.Now()
+					if tr.scheduler.AdmitWake(t.Context(), stack) != nil {
+						refusals.Add(1)
+						assert.Less(t, time.Since(began), answerWithin)
+						return
+					}
+					for range 2 * workingSetMB {
+						tr.do(t.Context(), WorkingSet, stack, megabyte/2)
+					}
+					assert.NoError(t, tr.serve(stack, true, make(chan struct{}, 1), faults))
+				})
+				if time.Sleep(time.Second / 16); i >= 16 {
+					time.Sleep(time.Second / 16)
+				}
+			}
+			waking.Wait()
+			refused = int(refusals.Load())
+		})
+		t.Logf("at %d MB/s: %d refused", bytesPerSecond/1e6, refused)
+		return refused
+	}
+	require.Zero(t, storm(500e6))
+	require.LessOrEqual(t, storm(55e6), wakes-15, "it reads 15 by the time that the last is refused")
 }

@@ -8,8 +8,8 @@ From the developers' own runs and reading; they are models. It is known bug 45.
 machines.
 
 **Now.** [`fleet-share` on 48 machines](../../runs/fleet-share-of-67b46f6b.md) has a p99 of 439 ms, and 7 of 1,200 wakes were late, where 6 may be. Five were first wakes after a deploy, with both holders on busy hosts.
-In [`variety`](../../runs/variety-of-67b46f6b.md) 6 of 150 wakes were late on a calm host, and 20 with steal. With steal, Gitea's next requests now and then queue for seconds, which is not traced. None was refused.
-In [short forms](../../runs/storms-of-67b46f6b.md), one storm of `mixed-storm` refused 10 wakes while reads took 29 ms, and one run of `small` had 6 late wakes where the release had none. Neither is traced, so either may be a regression.
+In [`variety`](../../runs/variety-of-67b46f6b.md) 6 of 150 wakes were late on a calm host, and 20 with steal. With steal, Gitea's next requests now and then queue for seconds: [that seed sends it about all that it can answer](../../runs/two-suspects.md#gitea), and the release does no better. None was refused.
+In [short forms](../../runs/storms-of-67b46f6b.md), one storm of `mixed-storm` refused 10 wakes while reads took 29 ms, and one run of `small` had 6 late wakes where the release had none. [The release's door refuses as many on such a disk](../../runs/two-suspects.md#the-refused-wakes), in a model. The second is not traced, and may be a regression.
 [On a disk of 3,000 requests a second](../../runs/rush-on-machines.md#on-capped-disks), 6 of 45 first wakes were late.
 
 **Earlier.** [The whole fleet](../../runs/fleet-strict.md#the-result), with small stacks and short of processors, had a p99 of 988 ms. Beside faults it refused three wakes.
