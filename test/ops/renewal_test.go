@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 	"tidewell/test/harness"
 )
 
@@ -311,4 +312,17 @@ cache.once("data", clients => {
 	log, err := os.ReadFile(c.Nodes[0].LogPath())
 	require.NoError(t, err)
 	require.Contains(t, string(log), "stack was not renewed", "its successor must have met it")
+}
+
+func TestASleeperThatIsConnectedToAnOutdatedServerStillStopsForItsRenewal(t *testing.T) {
+	t.Parallel()
+	c := startUpdatableWith(t, harness.Options{Nodes: 1, NodeFlags: []string{"--renew-within", "2s"}})
+	c.Deploy("hello", waitingApp(t), "--idle", "1h")
+	requireVisit(t, c, "hello", "", counters{1, 1, 1})
+	c.Tidewell("redis", "hello", "SET", "hold", "wait")
+	c.Sleep("hello")
+	update(t, runtimeFiles(t)[:1], c.Nodes...)
+	c.Eventually("a boot waits", func() bool { return strings.Contains(commandLines(c, "hello"), "boot.sh") })
+	reply := c.Get(c.Live(), "hello", "/")
+	known.Bug(t, "roll-holds-busy-apps", func(t known.T) { require.Equal(t, http.StatusOK, reply.Status) })
 }

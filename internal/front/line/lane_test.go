@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"tidewell/internal/front/line"
+	"tidewell/internal/known"
 )
 
 // beside overloads one route threefold for a minute, and asks others in its second half.
@@ -75,4 +76,14 @@ func TestSlowerRoutesPassAQueueThatIsFarSlowerStill(t *testing.T) {
 		assert.Less(t, failed, 0.01, "only while the route's first request is tried")
 		assert.Greater(t, kept, 0.75)
 	}
+}
+
+func TestRoutesThatAreHalfAsSlowAsTheQueueAreStillRefused(t *testing.T) {
+	_, failed := beside(0, 500*ms, func(w *world, i int) (string, route) {
+		if i%20 > 0 {
+			return "/quick", w.concurrent(5 * ms)
+		}
+		return "/page", w.concurrent(time.Second)
+	})
+	known.Bug(t, "stalled-disk-looks-like-overload", func(t known.T) { assert.Less(t, failed, 0.01) })
 }

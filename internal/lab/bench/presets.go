@@ -38,8 +38,8 @@ var presets = map[string]struct{ full, quick string }{
 		"train=0 runtimes=node stacks=1 hot-wakes=8 heap-mb=128 db-mb=8 cache-mb=4 window=4s follow=2s flood=20s",
 	},
 	"goodput": {
-		"cores=2 runtimes=node sleepers=100 heap-mb=8 db-mb=1 cache-mb=1 idle=1s own-timer=true",
-		"cores=1 sleepers=24 flood=15s loads=1,5",
+		"cores=1 runtimes=node sleepers=200 heap-mb=8 db-mb=1 cache-mb=1 idle=1s own-timer=true",
+		"sleepers=24 flood=15s loads=1,5",
 	},
 	"beside": {
 		"nodes=4 node-cores=6 runtimes=node stacks=6 heap-mb=512 db-mb=16 cache-mb=8 idle=0s rest=200ms wakes=240",

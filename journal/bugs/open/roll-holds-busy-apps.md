@@ -23,4 +23,4 @@ Its outdated servers are renewed first, while its image lies untouched, and a vi
 | Give a sleeper's servers the 30 days of an awake stack's | It only makes the wait rarer, and leaves holes unpatched for longer than is promised |
 | Hold the visitor past 5 s, as in a hand-over | A boot may take a minute, and may fail |
 
-**Tests.** `TestAVisitorWhoMeetsASleepersRenewalGetsTheOldImage` and `TestASleeperThatCannotRunTwiceIsStoppedForItsRenewal` for what is fixed. `tidelab bench rolling`. `TestATurnOfARollOfRebootsHoldsABusyStackOnce` is expected to fail, and shows only the second hold.
+**Tests.** `TestAVisitorWhoMeetsASleepersRenewalGetsTheOldImage` and `TestASleeperThatCannotRunTwiceIsStoppedForItsRenewal` for what is fixed. `TestASleeperThatIsConnectedToAnOutdatedServerStillStopsForItsRenewal` is expected to fail. `tidelab bench rolling`. `TestATurnOfARollOfRebootsHoldsABusyStackOnce` is expected to fail, and shows only the second hold.

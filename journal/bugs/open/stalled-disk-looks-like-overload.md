@@ -30,5 +30,5 @@ One had 228, most of them in one instant after it had answered nothing for 2.7 s
 
 **Not checked.** The wait for pages has only the proxy's test. Reads of files are not counted.
 
-**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`. That freezes the replicas' file system for one second after another, beside ten writes a second. `load/stalled_disk_refuses_slower.py` has reads of 100 ms, of which 47 in 50 were refused. `TestSlowerRoutesPassAQueueThatIsFarSlowerStill` is its model.
+**Tests.** `TestRoutesThatPassTheQueueByAreNotRefused`, `TestNoFloodGetsPastTheLimitByItsRoutes`, `TestAQueueBehindThePlatformsPagesIsNoOverload`, `TestAQueueThatItsClientsLeaveIsLimitedWhoeverHoldsItUp`, and `load/stalled_disk_refuses.py` in `test/known`. That freezes the replicas' file system for one second after another, beside ten writes a second. `load/stalled_disk_refuses_slower.py` has reads of 100 ms, of which 47 in 50 were refused. `TestSlowerRoutesPassAQueueThatIsFarSlowerStill` is its model. `TestRoutesThatAreHalfAsSlowAsTheQueueAreStillRefused` is expected to fail.
 The limit goes by answers, so the disk must let a few through: one freeze of 12, 17 or 24 s refused nothing. About 20 s into the longest, the home stopped the stack without a seal, and requests that need no disk got 502.
