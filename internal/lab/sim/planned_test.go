@@ -194,7 +194,7 @@ func (l *plannedRun) renew(p caller) {
 		} else if evict {
 			defer l.evictions.begin(home)()
 		}
-		return verb.Renew(ctx, managerOf(home), stackID, parts, evict)
+		return verb.Renew(ctx, managerOf(home), stackID, verb.Renewal{Parts: parts, Evict: evict})
 	})
 }
 

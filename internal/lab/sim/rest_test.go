@@ -21,7 +21,7 @@ func TestAStackRestsAfterABootWithoutAVisitor(t *testing.T) {
 				l.Failf("sleep: %v", err)
 			}
 			m.BootRest = time.Minute
-			if err := verb.Renew(home.Ctx, m, stackID, app.Parts, false); err != nil {
+			if err := verb.Renew(home.Ctx, m, stackID, verb.Renewal{Parts: app.Parts}); err != nil {
 				l.Failf("renew: %v", err)
 			}
 			then(l, m)
