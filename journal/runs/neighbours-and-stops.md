@@ -1,6 +1,6 @@
 # Quiet neighbours, and orderly stops of many and of large stacks
 
-Topic: Tests and measurements. Quiet neighbours failed no request beside a build, an import, twenty writers or a storm. A stop with five stacks of 1 GB refuses nothing. One with 300 small ones boots nothing, but refuses if the other nodes are short of processors.
+Topic: Tests and measurements. Quiet neighbours failed no request beside a build, an import or twenty writers, but did in a storm that needs three times the memory. A stop with five stacks of 1 GB refuses nothing. One with 300 small ones boots nothing, but refuses if the other nodes are short of processors.
 
 Three real nodes shared four cores of a machine whose load stood at 35 to 80 on 32. Disks were in memory, or ext4 on capped loop devices. Apps were Node, and their requests came in an open loop. A model ran each row once unless it says otherwise, with scripts that are not kept.
 
@@ -29,9 +29,10 @@ The home itself took 730 MB for 300 awake stacks. With a database in each, their
 | The same | 125 MB/s | 465, all 200 | 23; 556 | None | 418 |
 | Twenty writers of 8 MB | 10 MB/s | **228 of 450 refused** | 2,018; 13,014 | None | 377 |
 | Sixteen sleepers of 200 MB that all get visitors, on nodes of 1 GB | Not capped | 720, all 200 | 29; 3,781 | None | |
+| Forty such sleepers, twice | Not capped | **209 and 17 of 720 failed** | 12; 45,001 | **One**, and none | 245 |
 
 - **Twenty writers on the capped disks broke it at first,** with 2.1 GB on every node and two thirds of the neighbour's requests refused. The rows are with [the fix](../bugs/open/writers-have-no-hard-bound.md). A lone import took 6.8 s with it against 6.0, at the median of three on a noisy machine, and 19.8 against 19.1 on the capped disks.
 - At 10 MB a second a commit takes about 200 ms, and that neighbour makes ten a second on one connection.
-- In the storm the kernel killed nothing. The small apps were put to sleep and woken with their memory, and 31 of the large apps' 3,312 requests were refused. It needs 3.2 GB beside the nodes' own, which is 1.2 times what their tenants may have.
+- In the smaller storm the kernel killed nothing. The small apps were put to sleep and woken with their memory, and 31 of the large apps' 3,312 requests were refused. It needs 3.2 GB beside the nodes' own, which is 1.2 times what their tenants may have. The larger needs three times that, and [stalls nodes](../bugs/open/deep-storm-stalls-node.md).
 
 A stall of the disk has [its own entry](../bugs/fixed/stall-after-burst-boots.md). One cluster of about 45 did not form within a minute. Its logs were not kept, and it did not happen again.
