@@ -45,7 +45,7 @@ And the delay of a minute alone leaves a reboot in that minute stuck. No run los
 - **An early demotion** makes deposits worthless, and pays whenever a second node fails while the first is away for a reboot or a short cut.
 - **A late demotion alone** leaves the reboots during a repair: 1,326 hours. Demoting at the stop removes them.
 
-`TestWhatHealsADoubleFault` keeps eight such cases. Four still need a person: a reboot within 20 s of a death, a crash within five minutes of a death, a death during a reboot, and a death while a demoted voter is cut off. The last healed by itself before.
+`TestWhatHealsADoubleFault` keeps eight such cases. Four still need a person: a reboot within 20 s of a death, a crash within five minutes of a death, a death during a reboot, and a death while a demoted voter is cut off. The last healed by itself before. The first now heals [after `prepare-reboot`](../bugs/open/reboot-waits-for-dead-node.md), which the model does not play.
 
 ## Why the deposits went
 
