@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/app"
+	"tidewell/internal/known"
 )
 
 func TestACommandSharesTheAppsTmp(t *testing.T) {
@@ -136,4 +137,42 @@ func TestAnAppWithoutScratchFoldersRunsCommandsBesideThoseOfAnyVersions(t *testi
 		s.spec.Release.Version++
 		s.SetRelease(s.spec.Release, s.spec.BundleDir)
 	}
+}
+
+func TestALockInTmpOutlastsTheDeployOfAnImageWithFilesThere(t *testing.T) {
+	t.Parallel()
+	image := func() string {
+		root := imageWith(t, "/bin/sh", "/usr/bin/cat", "/usr/bin/flock")
+		require.NoError(t, os.MkdirAll(root+"/tmp", 0o755))
+		replaceFile(t, root+"/tmp/seed", "")
+		return root
+	}
+	s := newStack(t, newHost(t, Options{}), image()).withDatabase()
+	s.spec.Release.OwnRoot, s.spec.Release.SeedsTmp = true, true
+	s.holdLock("/tmp/job.lock")
+	const try = "flock -n -E 9 /tmp/job.lock sh -c :"
+	status, output := s.run(try)
+	require.Equal(t, 9, status, output)
+
+	s.spec.Release.Version++
+	s.spec.Release.Bundle, s.spec.BundleDir = "next", image()
+	s.SetRelease(s.spec.Release, s.spec.BundleDir)
+	status, output = s.run(try)
+	require.Contains(t, []int{0, 9}, status, output)
+	known.Bug(t, "image-deploy-breaks-lock", func(t known.T) { require.Equal(t, 9, status) })
+}
+
+func TestWhatEndedCommandsLeftInTmpKillsNoneWhileALongOneRuns(t *testing.T) {
+	t.Parallel()
+	s := puppetStack(t, Options{})
+	s.spec.Release.Limits.MemoryBytes = 128 << 20
+	s.restart()
+	s.eval("1")
+	s.holdLock("/tmp/job.lock")
+	s.mustRun("head -c 80M /dev/zero > /tmp/a")
+	status, err := s.Run(s.context(), RunSpec{Release: s.spec.Release, BundleDir: s.spec.BundleDir, Argv: shell("head -c 80M /dev/zero > /tmp/b")})
+	known.Bug(t, "leftovers-kill-long-command", func(t known.T) {
+		require.NoError(t, err)
+		require.Zero(t, status)
+	})
 }
