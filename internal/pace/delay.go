@@ -40,7 +40,7 @@ func (s *Scheduler) WakeQueue() time.Duration {
 	if s == nil {
 		return 0
 	}
-	return s.crowd.expectedWait() + s.jobs[WorkingSet].expectedWait()
+	return s.jobs[WorkingSet].expectedWait()
 }
 
 // BootWait returns how much longer than a wake a boot would wait for the processors. It is one thread's work, so their number does not help.

@@ -36,13 +36,12 @@ type jobQueue struct {
 
 // turn is one stack's place in the queue.
 type turn struct {
-	ticket   uint64
-	jobs     int           // waiting or running; 0 once the turn is over
-	granted  chan struct{} // closed when they may run
-	began    time.Time     // when the ticket first got a slot
-	joinedAt time.Time
-	slotAt   time.Time   // when this turn did
-	expiry   *time.Timer // not nil while it holds a slot
+	ticket  uint64
+	jobs    int           // waiting or running; 0 once the turn is over
+	granted chan struct{} // closed when they may run
+	began   time.Time     // when the ticket first got a slot
+	slotAt  time.Time     // when this turn did
+	expiry  *time.Timer   // not nil while it holds a slot
 }
 
 func newJobQueue(slots int, typical, lease time.Duration) *jobQueue {
@@ -100,7 +99,7 @@ func (q *jobQueue) join(ctx context.Context, stack string) (*turn, error) {
 		last.jobs++
 		return last, nil
 	}
-	t := &turn{jobs: 1, joinedAt: time.Now(), granted: make(chan struct{})}
+	t := &turn{jobs: 1, granted: make(chan struct{})}
 	if last != nil && !over(stack, last) {
 		t.ticket, t.began = last.ticket, last.began
 	} else {
@@ -152,16 +151,6 @@ func (q *jobQueue) leave(t *turn) {
 		q.waiting = slices.DeleteFunc(q.waiting, func(w *turn) bool { return w == t })
 		q.vacate(t)
 	}
-}
-
-// slowness is the usual time of a turn, or how long the first in line has waited for one. That shows a change sooner.
-func (q *jobQueue) slowness() time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.waiting) > 0 {
-		return max(q.typical, time.Since(q.waiting[0].joinedAt))
-	}
-	return q.typical
 }
 
 func (q *jobQueue) expectedWait() time.Duration {

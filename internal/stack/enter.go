@@ -83,14 +83,13 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 	if ask.Wake == "" {
 		return &state, reply{}, nil
 	}
-	if err := m.admitWake(ctx, ask, state); err != nil {
+	if err := m.admitWake(ctx, ask.ID, state); err != nil {
 		return nil, reply{}, err
 	}
 	bytes := wakeBytes(ask, state)
 	if m.Pace.PromiseMemory(string(ask.ID), bytes) {
 		return &state, reply{}, nil
 	}
-	ask.turn.End() // smaller wakes may fit meanwhile
 	if got, err := m.findMemory(ctx, ask, max(epoch, state.Epoch), bytes); got != nil {
 		return nil, *got, err
 	}
@@ -98,14 +97,11 @@ func (m *Manager) prepareClaim(ctx context.Context, ask Ask, epoch uint64) (*led
 }
 
 // admitWake refuses on a full disk only if no other node could take over.
-func (m *Manager) admitWake(ctx context.Context, ask Ask, state ledger.State) error {
-	if state.SleepsInImages() && len(m.otherReplicas(ask.ID)) == 0 && m.Pace.DiskIsFull() {
+func (m *Manager) admitWake(ctx context.Context, id app.ID, state ledger.State) error {
+	if state.SleepsInImages() && len(m.otherReplicas(id)) == 0 && m.Pace.DiskIsFull() {
 		return fmt.Errorf("%w: its disk is full", pace.ErrBusy)
 	}
-	if err := m.Pace.AdmitWake(ctx, string(ask.ID)); err != nil || !state.SleepsInImages() {
-		return err
-	}
-	return ask.turn.Begin(ctx)
+	return m.Pace.AdmitWake(ctx, string(id))
 }
 
 // runs reports whether the wanted part runs here, and is not about to sleep.

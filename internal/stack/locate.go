@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell/internal/app"
-	"tidewell/internal/pace"
 	"tidewell/internal/peer"
 	"tidewell/internal/stack/home"
 	"tidewell/internal/stack/ledger"
@@ -55,11 +54,10 @@ type Ask struct {
 	// IfRunning makes Admit fail at once, and wake nothing, unless the part runs.
 	IfRunning bool `cbor:"-"`
 
-	isRelayed   bool           // by another replica
-	isOffer     bool           // to a standby, which may decline it
-	wasDeclined bool           // by one
-	searchBegan time.Time      // by this node's clock, if it searches
-	turn        *pace.WakeTurn // nil unless the wake may be refused for others'
+	isRelayed   bool      // by another replica
+	isOffer     bool      // to a standby, which may decline it
+	wasDeclined bool      // by one
+	searchBegan time.Time // by this node's clock, if it searches
 }
 
 // timed returns the ask with Searched brought up to date.

@@ -26,3 +26,21 @@ With 54 stacks, goodput stayed between 82 and 100% of its peak up to five times 
 
 At twice the capacity the first 44 wakes were answered, and then 5 of 218. **The nodes worked for visitors whom they had refused.** A wake was claimed first and queued afterwards, oldest first, so it ended just after its 4.5 s, and then had to be saved.
 The logs had 204 stacks that stopped without a seal; those that we read had waited in vain for their replicas. Some stacks [were shown as failing](../bugs/fixed/busy-node-blames-app.md).
+
+That [is an open bug](../bugs/open/wakes-collapse-in-overload.md).
+
+## Holding wakes ahead of their claims
+
+The commit "Try holding wakes ahead of their claims while restores are slow" has it, and the next takes it out. While restores take 400 ms or more, only as many wakes are under way as restores may be.
+The others wait before their claims, newest first once one was refused, and are refused when a wake's usual time is no longer left. In a model of the node that answers 120 of 120 at two and at five times the capacity, against 20 at twice without it.
+
+| Answered whole a second (offered) | About 1 | 2 | 5 | Stopped without a seal |
+|---|---|---|---|---|
+| Without it | 2.2 (2.2) | 0.7 (4.4) | 0.7 (10.9) | 204, in more steps |
+| A first form, which switched on at 500 ms and off at 200 | | 0.9 (7.6) | 1.2 (19.9) | 4 |
+| A limit that follows the restores' time | 2.2 (3.5) | 0.7 (6.4) | 1.1 (17.3) | 15 |
+| … and that relayed wakes meet too; 170 stacks | 2.0 (2.4) | **1.4** (5.1) | 0.9 (13.3) | 13 |
+
+**The two middle rows measured a mistake.** The gate let in whatever had no deadline, and a call from another node brings none. We first blamed its switching. In the last row, refusals after the claim for a full queue had gone from 177 to under four, and 412 were at the gate.
+
+**It was left out** because it misses the aim of 80%, adds a way to refuse, and had one run and no fault test. What takes the rest is not traced. Saves still share the core with wakes, visits that join a wake are served and not counted, and the door refused some 70 requests for a disk that was not the shortage.
