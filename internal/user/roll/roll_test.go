@@ -28,6 +28,8 @@ type fleet struct {
 	command func(*member) error
 	// preparing is called as a node saves its apps.
 	preparing func()
+	// looking is called before each look at all nodes.
+	looking func()
 
 	mu      sync.Mutex
 	members []*member
@@ -88,6 +90,9 @@ func (f *fleet) Checkup(_ context.Context, ids []string) (c client.Checkup, _ er
 }
 
 func (f *fleet) BriefCheckup(ctx context.Context, ids []string) (client.Checkup, error) {
+	if f.looking != nil {
+		f.looking()
+	}
 	return f.Checkup(ctx, ids)
 }
 
