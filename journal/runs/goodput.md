@@ -5,7 +5,7 @@ Topic: Tests and measurements. Held for a minute, twice the nodes' capacity cut 
     bin/tidelab bench goodput
 
 A visit wakes a sleeping stack, and sends three more requests, each with a commit. It counts if all four are answered. Stacks are Node with 8 MB of heap, PostgreSQL and Redis, and sleep after a second.
-The capacity is what two waiting clients for each core get in 20 s. Each step lasts a minute, and is followed by 20 s at half the capacity. "Normal" is after the last visit that missed, or whose wake took over 2 s. Every row was audited.
+The capacity is what two waiting clients for each core get in 20 s. Each step lasts a minute, and is followed by 20 s at half the capacity. "Normal" is after the last visit that missed, or whose wake took over 2 s. Every row was audited, but for the last run below, whose audit we cut short.
 
 **Three nodes and the client share one core,** so that some hundred stacks are enough. The machine was shared and busy, and its pressure gauge, which nodes go by, covers all its 32 cores. The client paused for up to 5 s, which makes some refusals look late.
 The capacity came out between 2.2 and 4.2 visits a second, since saves lag in so short a time. So compare answers a second, and not the multiples. Each table is one run.
