@@ -98,6 +98,8 @@ func (a *API) serveCheckup(ctx context.Context, _ peer.ID, leaving []peer.ID) (c
 			if c.Failing = append(c.Failing, id.Name()); strings.HasPrefix(status.Failure, host.CrashPrefix) {
 				c.Crashed = append(c.Crashed, id.Name())
 			}
+		} else if status.State == app.Waking {
+			c.Starting = append(c.Starting, id.Name())
 		} else if time.Since(status.Parts[app.Web].Crashed[1]) < unsteadyFor {
 			c.Unsteady = append(c.Unsteady, id.Name())
 		}

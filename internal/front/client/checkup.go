@@ -58,7 +58,9 @@ type NodeCheckup struct {
 	Apps int `json:"apps,omitempty"`
 	// Failing names the failing apps that have a replica on it.
 	Failing []string `json:"failing,omitempty"`
-	// Crashed names those of them that had come up, and Unsteady the apps that are well now, but have crashed twice on it in the last five minutes.
+	// Starting names the apps that it is waking or booting.
+	Starting []string `json:"starting,omitempty"`
+	// Crashed names the failing ones that had come up, and Unsteady the apps that are well now, but have crashed twice on it in the last five minutes.
 	Crashed  []string `json:"crashed,omitempty"`
 	Unsteady []string `json:"unsteady,omitempty"`
 }

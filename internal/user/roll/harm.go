@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 
 	"tidewell/internal/cluster/placement"
 	"tidewell/internal/front/client"
+	"tidewell/internal/wait"
 )
 
 // In a large fleet some node is always going down and some app beginning to fail, whatever a roll does. So it goes on
@@ -29,6 +31,28 @@ func (t *turn) harmHere(before, after sight) (harm error) {
 		}
 	}
 	return harm
+}
+
+// awaitBoots brings a sight up to date once the apps that were starting in it are up or have failed. A large fleet always
+// has later ones, and some that take long, so only its last turn waits for all.
+func (t *turn) awaitBoots(ctx context.Context, seen *sight) error {
+	starting := func(n client.NodeCheckup) []string { return n.Starting }
+	pending, usual := seen.apps(seen.nodes(), starting), usualApps(len(seen.ofAll)*seen.replicasPerNode()/placement.Copies)
+	if t.isLast {
+		usual = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	defer cancel()
+	for len(pending) > usual {
+		if !wait.For(ctx, pollGap) {
+			return fmt.Errorf("after %v, apps are still starting: %s", t.Timeout, few(slices.Sorted(maps.Keys(pending))))
+		}
+		if absent, err := t.hearAll(ctx, seen); err == nil && len(absent) == 0 { // else it asks again
+			still := seen.apps(seen.nodes(), starting)
+			maps.DeleteFunc(pending, func(name string, _ bool) bool { return !still[name] })
+		}
+	}
+	return nil
 }
 
 // harmAnywhere returns what stops the roll, and keeps any lesser harm for its end.

@@ -166,6 +166,7 @@ func (r *Roll) nextTurn(due []client.Node) *turn {
 	first := due[0]
 	t, byZone := &turn{Roll: r, reboots: r.reboots()}, r.Zones && !r.putOff[first.ID].at.After(r.advancedAt)
 	t.nodes = slices.DeleteFunc(slices.Clone(due), func(n client.Node) bool { return !t.together(first, n) && (!byZone || n.Zone != first.Zone) })
+	t.isLast = !slices.ContainsFunc(due, func(n client.Node) bool { return r.putOff[n.ID].at.IsZero() && !slices.Contains(t.nodes, n) })
 	if t.label = names(t.nodes); byZone {
 		t.label = fmt.Sprintf("zone %q", first.Zone)
 	}

@@ -246,6 +246,32 @@ func TestAnAppThatKeptCrashingBeforeTheRollStopsItOnlyIfItNoLongerStarts(t *test
 	})
 }
 
+func TestARollAwaitsTheOutcomeOfABoot(t *testing.T) {
+	for turn, want := range map[int]string{2: "n0 n1 n2", 5: all} {
+		for failure, outcome := range map[string]client.NodeCheckup{
+			"apps have begun to fail: shop": {Failing: []string{"shop"}}, "still starting: shop": {Starting: []string{"shop"}}, "": {Starting: []string{"later"}},
+		} {
+			inFleet(t, func(f *fleet) {
+				f.looking = func() { // a node is back after 32 s
+					home, ordered := &f.members[0].next, f.members[turn].ordered
+					if since := time.Since(ordered); !ordered.IsZero() && since < 40*time.Second {
+						home.Starting = []string{"shop"}
+					} else if !ordered.IsZero() && (failure != "" || since < 50*time.Second) {
+						home.Starting, home.Failing = outcome.Starting, outcome.Failing
+					} else {
+						home.Starting = nil
+					}
+				}
+				if failure == "" {
+					f.requireRoll(Plan{Timeout: time.Minute}, all, "")
+				} else {
+					f.requireRoll(Plan{Timeout: time.Minute}, want, failure)
+				}
+			})
+		}
+	}
+}
+
 func TestARestartIsNotTakenForTheReboot(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		f.requireRoll(Plan{Reboot: true}, "+n0 n0 -n0", "has not rebooted n0")

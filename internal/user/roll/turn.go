@@ -30,6 +30,7 @@ type turn struct {
 	nodes   []client.Node
 	label   string
 	reboots bool
+	isLast  bool // but for nodes that have been put off
 	// mayWait has the nodes that may have been prepared for a reboot which is not coming.
 	mayWait []client.Node
 }
@@ -64,6 +65,8 @@ func (t *turn) take(ctx context.Context) error {
 		failure = errors.Join(failure, cmp.Or(dropped[0].harm, fmt.Errorf("after %v, %s", t.Timeout, dropped[0].awaited)))
 	}
 	if err != nil || len(t.nodes) == 0 {
+		return errors.Join(failure, err)
+	} else if err := t.awaitBoots(ctx, &after); err != nil {
 		return errors.Join(failure, err)
 	} else if harm := errors.Join(t.harmHere(before, after), t.harmAnywhere(after, slices.Concat(t.done, t.nodes))); harm != nil {
 		return errors.Join(failure, harm)
