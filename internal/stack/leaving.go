@@ -225,8 +225,12 @@ func (m *Manager) serveHandsOver(ctx context.Context, _ peer.ID, id app.ID) (boo
 }
 
 // wakesHandedImages reports whether this is a hand-over's last step, for which the others may have left little time.
+// It is over once the app has failed to start.
 func (s *session) wakesHandedImages() bool {
 	m := s.manager
+	if web := m.Part(s.ID, app.Web); web.Failure != "" && !web.TurnedAway {
+		return false
+	}
 	return s.handedOver && !s.answered.Load() && !m.runs(Ask{ID: s.ID, Wake: app.Web}) && s.Before.HasImage(app.Web) && m.Keeper.HasImages(s.ID, s.Before)
 }
 
