@@ -45,6 +45,9 @@ func (m *Manager) IsOutOfRoom(id app.ID) bool {
 	return err == nil && room.IsSpent(state.HeldBytes(), m.ownDiskFree())
 }
 
+// IsAllButFull reports whether this node's disk is about to count as failed.
+func (m *Manager) IsAllButFull() bool { return room.IsAllButFull(m.ownDiskFree()) }
+
 // HasRefusedWrite reports whether a stack that runs here has had a write refused for lack of disk since then.
 func (m *Manager) HasRefusedWrite(id app.ID, since time.Time) bool {
 	s := m.session(id)

@@ -104,6 +104,12 @@ func TestAHomeTooShortForTheImagesHandsOverByACleanStop(t *testing.T) {
 }
 
 func TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit(t *testing.T) {
+	leavesWithKeysThatDoNotFit(t, func(c *harness.Cluster, _ *dev.Node) {
+		require.Contains(t, c.Refused("run", "shop", "--", "fallocate", "-l", "100M", "/data/fill"), "No space left on device")
+	})
+}
+
+func leavesWithKeysThatDoNotFit(t *testing.T, lastStraw func(c *harness.Cluster, short *dev.Node)) {
 	t.Parallel()
 	c := startCluster(t)
 	short, via := c.Nodes[0], c.Nodes[1]
@@ -124,7 +130,7 @@ func TestAShortHomeKeepsAnAppWhoseCacheDoesNotFit(t *testing.T) {
 	a.read(via)
 	require.Equal(t, short, a.owner())
 
-	require.Contains(t, c.Refused("run", "shop", "--", "fallocate", "-l", "100M", "/data/fill"), "No space left on device")
+	lastStraw(c, short)
 	c.Eventually("it has left", func() bool { return a.owner() != short })
 	a.write(via)
 	writeFile(c, "shop", 100)

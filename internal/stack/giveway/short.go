@@ -66,7 +66,8 @@ func (m *Mover) handOver(ctx context.Context, id app.ID, to peer.ID) error {
 }
 
 // stopOnceOutOfRoom hands the stack over by a clean stop when its writes are about to be refused. If its cache's keys do not fit
-// either, it stays with them until a write is refused, and they then go through memory, where a failed copy would lose them. It returns stayErr if the stack need not go.
+// either, it stays with them until a write is refused or the disk is all but full. They then go through memory, where a failed copy would lose them.
+// It returns stayErr if the stack need not go.
 func (m *Mover) stopOnceOutOfRoom(ctx context.Context, id app.ID, stayErr error) error {
 	canWrite := func(id app.ID) bool { return m.stacks.Active(id) && !m.stacks.IsOutOfRoom(id) }
 	keysMayFit := true
@@ -74,16 +75,16 @@ func (m *Mover) stopOnceOutOfRoom(ctx context.Context, id app.ID, stayErr error)
 		if looks++; !m.stacks.IsOutOfRoom(id) {
 			looks, since = 0, time.Now()
 		}
-		refused := m.stacks.HasRefusedWrite(id, since)
-		if looks < spentLooks || !keysMayFit && !refused {
+		mustGo := m.stacks.HasRefusedWrite(id, since) || !keysMayFit && m.stacks.IsAllButFull()
+		if looks < spentLooks || !keysMayFit && !mustGo {
 			continue
 		}
 		to := m.stacks.RoomierHome(ctx, id)
 		if to == 0 {
 			continue
 		}
-		err := m.tryHandOver(ctx, id, to, &host.RoomStop{MayLeaveKeys: refused}, canWrite)
-		if refused || !errors.Is(err, syscall.ENOSPC) {
+		err := m.tryHandOver(ctx, id, to, &host.RoomStop{MayLeaveKeys: mustGo}, canWrite)
+		if mustGo || !errors.Is(err, syscall.ENOSPC) {
 			return err
 		}
 		m.logger.Warn("stack stays on a short disk until a write is refused, since its cache's keys do not fit", "stack", id, "error", err)

@@ -49,6 +49,9 @@ func IsSpent(dataBytes, freeBytes int64) bool {
 	return ToUnshare(min(dataBytes, LastBytes), freeBytes) < spentSlackBytes
 }
 
+// IsAllButFull reports whether a disk is about to count as failed. A small volume is refused no write before that.
+func IsAllButFull(freeBytes int64) bool { return IsExhausted(freeBytes - spentSlackBytes/2) }
+
 // MayBeShort reports whether a disk is short for the largest of apps.
 func MayBeShort(freeBytes int64) bool { return IsShort(statefile.VolumeLeavesBytes, freeBytes) }
 

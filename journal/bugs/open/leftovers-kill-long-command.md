@@ -8,4 +8,6 @@ Status: open. Rank C.
 
 **Not attempted,** for lack of time. A new cgroup for each command would lift the limit that they share. The limit could grow by what the ended ones left.
 
+**During an upgrade** the tester also saw, once, such a file get the app itself killed at its wake. The room for those files is noted in a field of level 8, which a stack lacks until all its replicas are upgraded.
+
 **Test.** `TestWhatEndedCommandsLeftInTmpKillsNoneWhileALongOneRuns`, expected to fail.
