@@ -51,6 +51,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Data and ownership | [standby](design/standby.md) | Images are copied to one more replica by default. Stands: yes; sleep has made that cheaper. |
 | Data and ownership | [stop-first](design/stop-first.md) | Two versions run side by side only while `/data` has no files, and the first file fences one of them. |
 | Data and ownership | [suspension](design/suspension.md) | It stands in the stack's own state, which a wake reads anyway, and it does not refuse claims. |
+| Data and ownership | [swapping-voters](design/swapping-voters.md) | The successor stays a learner through the hand-over, so the two replicas that stay are a quorum all the while. |
 | Data and ownership | [usage](design/usage.md) | An owner reports its epoch's total every 45 s and in its seal, and a replica reports what it saw outside any epoch. |
 | Data and ownership | [volume](design/volume.md) | Replication below the program, in a copy-on-write file behind FUSE. Stands: yes. |
 | Data and ownership | [wal-level](design/wal-level.md) | `wal_level=minimal` lost sequences' values. Only a restore's new cluster keeps it. Stands: yes. |
@@ -84,6 +85,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Memory | [working-set](design/working-set.md) | Tiers of pages, and rules for reading around. Stands: no: paging-policy replaced them. |
 | Saving and waking processes | [background-work](design/background-work.md) | Workers run in the app's part; the node reads their queues before a sleep. Stands: yes. |
 | Saving and waking processes | [before-the-app-runs](design/before-the-app-runs.md) | The path from a full-size wake's arrival to its request, with each step's floor, and what was cut. Stands: yes. |
+| Saving and waking processes | [commands-tmp](design/commands-tmp.md) | A command mounts the app's `/tmp`, unless running commands have another, so that its locks and removals mean what they do on one machine. |
 | Saving and waking processes | [descriptors](design/descriptors.md) | The tenant reopens its own files, from tables of system calls. Stands: yes. |
 | Saving and waking processes | [engine](design/engine.md) | Our own engine instead of CRIU; processes rebuild themselves without ptrace. Stands: yes. |
 | Saving and waking processes | [fixed-path](design/fixed-path.md) | The app's timers run while its database is rebuilt, and the loop device and the view of its limits are made before they are needed. |
@@ -141,6 +143,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Speed under load | [threads-abreast](design/threads-abreast.md) | Threads that fault on one page share its read, and a page load may end before its records buy a stream. Go's page loads read about half as much. Stands: yes. |
 | Speed under load | [wake-cpu](design/wake-cpu.md) | Where a wake's processor time went, and the first cuts. Stands: yes; cycle-overhead has newer figures. |
 | Speed under load | [wake-roofline](design/wake-roofline.md) | The limits of a wake beside what was reached, and why the waits did not follow. Stands: yes; it lists what to try next. |
+| Speed under load | [waves](design/waves.md) | Once clients had left a queue unanswered, a wave on their routes got only what the app could answer in time. That cured waves, and refused an app that had recovered. Stands: no. |
 | Tests and measurements | [benchmark](design/benchmark.md) | A benchmark that checks every answer, and that each stack really sleeps. Stands: yes. |
 | Tests and measurements | [cgroup-lock](design/cgroup-lock.md) | On a machine with many nodes, starts queued on the kernel's one cgroup lock, and takeovers missed their 10 s with idle processors. |
 | Tests and measurements | [checker-kinds](design/checker-kinds.md) | Testers found losses and wrong answers that the checker could not have seen, because its load never did what they did. |
@@ -164,6 +167,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | The cluster and its front | [evening-in-flight](design/evening-in-flight.md) | Images are weighed as they arrive, no replica is evened out while its stack gets a standby, and the taker of a move has the last word. Stands: yes, but only a model has measured it. |
 | The cluster and its front | [first-deploys](design/first-deploys.md) | An app is shown the processors that its limits can use, and errors that the platform's rules cause are explained from the app's own output. |
 | The cluster and its front | [founding](design/founding.md) | Seeds found a cluster only after `tidewell init`, as an empty disk proves nothing. Stands: yes. |
+| The cluster and its front | [hand-over-in-the-log](design/hand-over-in-the-log.md) | Not built: a record with a deadline would bear a silent home for at most 2 s longer, and would make each real crash in a planned step slower. |
 | The cluster and its front | [membership](design/membership.md) | Gossip on a ring, instead of memberlist. Stands: yes. |
 | The cluster and its front | [offline-builds](design/offline-builds.md) | Each step of a fork's build gets either the app's variables or the network, and never both. |
 | The cluster and its front | [one-deadline](design/one-deadline.md) | The waits under the promised 5 s are derived in one package, and three packages moved so that fewer areas import each other. |
@@ -189,6 +193,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 |---|---|---|
 | Memory | [breaking-pages](runs/breaking-pages.md) | No wrong page came. Whole loads had three outages, two failing tests, and had taken paging out of many others. Stands: yes. |
 | Tests and measurements | [all-finds](runs/all-finds.md) | None of 237 testers' scripts shows a loss or a wrong answer. Seven are outdated, one showed a new way to a clean stop, since fixed, two show faults that `193cba1` has too, and a few fail when the machine stalls. |
+| Tests and measurements | [bills-through-planned-steps](runs/bills-through-planned-steps.md) | Through a deploy, a roll, two drains and a stop of all nodes, `usage` equalled the count of 15,845 requests in every figure that a client can see. |
 | Tests and measurements | [breaking-accounts](runs/breaking-accounts.md) | A model that wrote none of them found six faults and fixed them, and left two open. |
 | Tests and measurements | [breaking-archive](runs/breaking-archive.md) | The archive gave seven wrong answers and `turn` one loss, all fixed before a release; forks' data held. |
 | Tests and measurements | [breaking-builds](runs/breaking-builds.md) | A model that wrote none of it read the changed tests, and tried builds on real nodes: what went wrong was fixed. |
@@ -233,13 +238,16 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [full-storm-of-b413d424](runs/full-storm-of-b413d424.md) | No wake of 84 took over 500 ms, against 11 at `53947997`. That is two pairs, and too few for a p99. |
 | Tests and measurements | [full-storm-of-c1282c40](runs/full-storm-of-c1282c40.md) | Late wakes fell from 20 to 7 of 126, and late next requests from 33 to none. The target is still missed, and the first full-size run of `fleet-share` failed. |
 | Tests and measurements | [full-storm-of-fc916a87](runs/full-storm-of-fc916a87.md) | The fixes did not slow the wake, and every answer was right. The better tail may be only the host's steal. |
+| Tests and measurements | [goodput](runs/goodput.md) | Held for a minute, twice the nodes' capacity cut their goodput to a third of its peak. No request failed and nothing booted. Stands: yes. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
+| Tests and measurements | [long-tests-after-3390b2de](runs/long-tests-after-3390b2de.md) | Of 123 long tests, 89 passed, three of them once they were mended. The other 34 were not run to their end, so `make test-long` has still never passed whole. |
 | Tests and measurements | [long-tests-again](runs/long-tests-again.md) | No loss and no wrong answer was reported, but seven tests failed on a swamped machine. All have passed since, two of them after a change. |
 | Tests and measurements | [long-tests-at-4fd2b377](runs/long-tests-at-4fd2b377.md) | All 54 fuzzers and 87 long tests passed, and none showed a loss or a wrong answer. One test was outdated, two missed `takeover` on a swamped machine, and 23 were not run to their end. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |
 | Tests and measurements | [mid-round-check](runs/mid-round-check.md) | In 76 minutes of faults, planned steps and an upgrade, `0cdd2975` lost nothing and gave no wrong answer. On an overloaded machine it missed most deadlines, and planned steps refused requests. |
 | Tests and measurements | [mixed-storm-of-0c2204c0](runs/mixed-storm-of-0c2204c0.md) | The target is missed: the p99 is 3,052 ms, with a p50 of 102, and two wakes were refused. The three runs had a p99 of 638, 24,036 and 341; in the second the host took 450 s from the machine's cores. Stands: yes. |
+| Tests and measurements | [neighbours-and-stops](runs/neighbours-and-stops.md) | Quiet neighbours failed no request beside a build, an import or twenty writers, but did in a storm that needs three times the memory. A stop with five stacks of 1 GB refuses nothing. One with 300 small ones boots nothing, but refuses if the other nodes are short of processors. |
 | Tests and measurements | [peers-of-441b5d3e](runs/peers-of-441b5d3e.md) | A Node stack with 1 GB of heap wakes in 73 ms on a route that it knows, and in 202 on a new one. CRIU restores such a process in 382 ms lazily and 728 eagerly. The goal of five times the best peer is missed on like work: it is 1.9. Stands: yes. |
 | Tests and measurements | [planned-steps-again](runs/planned-steps-again.md) | In 21 minutes of planned steps on an overloaded machine no write was lost and no answer was wrong, but every run refused requests and one lost caches. Also why `test/chaos` runs two clusters at a time. |
 | Tests and measurements | [promises-at-004b184f](runs/promises-at-004b184f.md) | None of 325,459 acknowledged writes was lost or doubled, and no answer was stale. Every load missed `wake-time`, and the first run other deadlines too. |
@@ -247,10 +255,13 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [promises-at-fc8ec4ca](runs/promises-at-fc8ec4ca.md) | None of 213,341 acknowledged writes was lost or doubled, and no answer was stale. Of 44 promises only `wake-time` was broken. The mixed faults ended themselves after 19 of their 30 minutes. |
 | Tests and measurements | [replaced-tests](runs/replaced-tests.md) | A second reading of the fault tests that changed since `193cba1`, and of the tests that went. |
 | Tests and measurements | [review](runs/review.md) | The code is read against what it relies on. |
+| Tests and measurements | [rolls-meet-faults](runs/rolls-meet-faults.md) | In 45 meetings the roll ordered no restart that it could have known to be harmful, never ended with 0, and no write was lost. The first run found two bugs. |
 | Tests and measurements | [rush-on-machines](runs/rush-on-machines.md) | On local disks a node keeps every promise at ten times the fleet's rate of wakes, and first misses the 500 ms at about thirty times. On a disk of 3,000 requests a second it misses them at the fleet's own rate, and refuses beside a renewal. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes. |
 | Tests and measurements | [second-reading-since-3674944e](runs/second-reading-since-3674944e.md) | A model that wrote none of the changes found four that were less strict. All four are undone. |
+| Tests and measurements | [second-reading-since-9b5a014c](runs/second-reading-since-9b5a014c.md) | A model that wrote none of the changes found five that were less strict, and six bugs closed too early. Four of the five are undone. |
 | Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
+| Tests and measurements | [simulation-of-swaps](runs/simulation-of-swaps.md) | No seed lost a write or failed to heal. Three seeds of planned steps lost a cache, which led to two fixes. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |
 | Tests and measurements | [stock-debian](runs/stock-debian.md) | What broke on Debian 13. |
 | Tests and measurements | [storms-beside-193cba1](runs/storms-beside-193cba1.md) | The light and the varied storm take a quarter less at p50 and p90; the light storm's tail and the storm of large heaps are no better. Stands: yes; storms-of-ff301f88 has newer figures. |
@@ -259,6 +270,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [testers-of-004b184f](runs/testers-of-004b184f.md) | Three testers, all models, showed 17 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 28 more, about half of them the fixes' own. |
 | Tests and measurements | [testers-of-07dca7de](runs/testers-of-07dca7de.md) | Three models that wrote none of the code tried `07dca7de` on real nodes for an hour each. The log lost no confirmed write; the losses were in images and the archive. |
 | Tests and measurements | [testers-of-12867e1b](runs/testers-of-12867e1b.md) | A model who wrote none of the code tried the newest features beside sleeps, kills, releases, rewinds, forks, restores, roles and an upgrade. No row or file was lost, and nothing leaked. |
+| Tests and measurements | [testers-of-3390b2de](runs/testers-of-3390b2de.md) | Three models tried `3390b2de`, and five tried the fixes that followed. They had 27 finds, of which 12 came from those fixes. One of the 12 lost a confirmed write. |
 | Tests and measurements | [testers-of-5ca15c95](runs/testers-of-5ca15c95.md) | Three testers, all models, showed 12 bugs, and none lost a synchronous commit from a running cluster. Testers of the fixes showed five regressions and eight older bugs. |
 | Tests and measurements | [testers-of-62b2aab3](runs/testers-of-62b2aab3.md) | Three testers, all models, showed one new loss and sixteen known faults, and reached only a small share of their parts. |
 | Tests and measurements | [testers-of-a942fbd6](runs/testers-of-a942fbd6.md) | Three testers, all models, showed 25 bugs, and none lost a write from a running cluster. Testers of the fixes then showed 20 more, most of them the fixes' own. |
@@ -267,6 +279,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [testers-of-maintenance](runs/testers-of-maintenance.md) | A model that wrote none of the code read it and tried it on real nodes. No confirmed write was lost; the finds were at the edges of a demotion. |
 | Tests and measurements | [testers-of-the-fixes](runs/testers-of-the-fixes.md) | Models that wrote none of the code read the fixes and tried them on real nodes for half an hour each. Most of what they found was new, and one find lost data. |
 | Tests and measurements | [three-unseen-apps](runs/three-unseen-apps.md) | Parse Server, MediaWiki and Tryton wake on new routes with no fault on the disk. They are held for about 100 ms, and the rest is mostly their own work. Stands: yes. |
+| Tests and measurements | [two-suspects](runs/two-suspects.md) | Gitea's queues come from a load at its capacity, and `3674944e` has them too. On a crawling disk the old and the new door refuse the same wakes, in a model. Stands: yes. |
 | Tests and measurements | [unreleased-work](runs/unreleased-work.md) | What the fixes, features and tuning of `fc0d8ab` taught. It was not released. |
 | Tests and measurements | [variety-before-the-speed-work](runs/variety-before-the-speed-work.md) | With full-size heaps the slowest tenth takes 389 ms, about twice its limit, and 987 when each core is taken a quarter of the time. Redmine's whole load and the faults of a forked Ruby make most of it. The fixes since `3674944e` cost no time that shows on a calm host. Stands: yes. |
 | Tests and measurements | [variety-of-67b46f6b](runs/variety-of-67b46f6b.md) | The slowest tenth takes 0.80 of `3674944e`'s time on a calm host and 1.16 with steal, so the aim of 0.7 is missed. Next requests keep under 500 ms at p99 when calm, and not with steal. Stands: yes. |
@@ -290,19 +303,18 @@ A closed one needed no fix, or has none and is a stated limit.
 | [resumed-snapshot-forks](bugs/open/resumed-snapshot-forks.md) | A | A machine that is resumed from a snapshot of its disk and its memory can lose acknowledged writes, unless its clock gives it away. | open |
 | [fork-splits-discard](bugs/open/fork-splits-discard.md) | B10 | After a wake, a child that is forked during another thread's `MADV_DONTNEED` of several mappings can find only some of them emptied. | open |
 | [mremap-after-wake](bugs/open/mremap-after-wake.md) | B10 | `mremap` fails with `EFAULT` on a range of which one part was mapped before a sleep and another after it, and may by then have moved the first part. | open |
-| [commands-have-own-tmp](bugs/open/commands-have-own-tmp.md) | B | A lock in `/tmp` keeps no two commands apart, and a command cannot clear the app's scratch folders, since each has its own. | open |
-| [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | open |
+| [cpu-clocks-run-back](bugs/open/cpu-clocks-run-back.md) | B | CPU clocks start from zero at each wake. | partly fixed |
 | [damaged-release-is-served](bugs/open/damaged-release-is-served.md) | B | A running or sleeping app reads a damaged file of its release until the daily check or its next boot. | open |
 | [file-numbers-change](bugs/open/file-numbers-change.md) | B | Pipes, sockets and files outside `/data` can get new device or inode numbers at a wake. | open |
 | [freeze-leaves-traces](bugs/open/freeze-leaves-traces.md) | B | A freeze can, rarely, undo a thread's `sched_setaffinity`, cut a blocking write, or leave `EINTR` in a call. | open |
-| [restore-reorders-inherited-columns](bugs/open/restore-reorders-inherited-columns.md) | B | A restore puts a child table's inherited columns first, if its parent has gained one since the child was made. | partly fixed |
+| [image-deploy-breaks-lock](bugs/open/image-deploy-breaks-lock.md) | B | A command's lock in `/tmp` keeps no later command out once a new container image is deployed, if that image has a file in `/tmp`. | open |
 | [timers-are-waited-for-briefly](bugs/open/timers-are-waited-for-briefly.md) | B | A request can get an expired value if a due timer needs over 200 ms of processor time, or over 2 s. | open |
 | [few-nodes-cannot-start](bugs/open/few-nodes-cannot-start.md) | C1 | After all nodes have stopped, a stack is not served until half of its nodes' neighbours are back too. | open |
 | [image-held](bugs/open/image-held.md) | C4 | A node can hold on to an image for minutes. | open |
 | [starved-node-boots](bugs/open/starved-node-boots.md) | C5 | A node that is starved for 1.5 s makes awake stacks boot with an empty cache. | partly fixed |
-| [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | open |
+| [takeover-on-a-swamped-machine](bugs/open/takeover-on-a-swamped-machine.md) | C5 | A stack that is taken over by a swamped machine can be silent for over 10 s. | partly fixed |
 | [forks-killed](bugs/open/forks-killed.md) | C6 | After a wake, a long chain of children that each fork the next can be killed for memory although they only read. | partly fixed |
-| [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder or a container image wakes slowly the first time after its machine has rebooted. | partly fixed |
+| [large-mapping-wakes-slowly](bugs/open/large-mapping-wakes-slowly.md) | C9 | An app that maps a very large file of a shared folder whose times are whole seconds, as in a system image, wakes slowly the first time after its machine has rebooted. | partly fixed |
 | [late-refusals](bugs/open/late-refusals.md) | C9 | A starved node can refuse a request later than the promised 5 s, or with a 502 or 504. | partly fixed |
 | [refusals-without-fault](bugs/open/refusals-without-fault.md) | C9 | With no fault in force, a request that waits over 4.5 s for an app to boot is refused, and one check saw refusals that nobody has explained. | partly fixed |
 | [shared-memory-wakes-slowly](bugs/open/shared-memory-wakes-slowly.md) | C9 | An app with hundreds of megabytes of shared memory can take over 500 ms to wake, since all of it is loaded. | open |
@@ -311,50 +323,50 @@ A closed one needed no fix, or has none and is a stated limit.
 | [unanswered-in-chaos](bugs/open/unanswered-in-chaos.md) | C9 | Under mixed faults, requests have gone unanswered for 45 s. | partly fixed |
 | [wake-target-missed](bugs/open/wake-target-missed.md) | C9 | Wakes in a storm miss the target of 500 ms at p99, and the requests that follow them can be refused. | open |
 | [tests-fail-under-load](bugs/open/tests-fail-under-load.md) | C11 | Some tests can fail on a very busy machine. | partly fixed |
-| [deepest-folder-holds-nothing](bugs/open/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders is refused, though the limit is 128. | open |
+| [deep-storm-stalls-node](bugs/open/deep-storm-stalls-node.md) | C | A storm that needs three times the nodes' memory can stall a node, and boot a quiet app. | open |
 | [drain-holds-a-stack](bugs/open/drain-holds-a-stack.md) | C | A drain that meets a sleep and a move of one stack can hold its requests for almost 7 s. | open |
-| [errors-name-nodes](bugs/open/errors-name-nodes.md) | C | A customer can read a node's address or path in the error of a deploy or command, or in a 500. | partly fixed |
-| [failed-home-is-not-booted-ahead](bugs/open/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | open |
+| [filling-disk-empties-cache](bugs/open/filling-disk-empties-cache.md) | C | An awake app whose home's disk fills within seconds moves as after a crash, with an empty cache. | partly fixed |
 | [full-lone-node-boots](bugs/open/full-lone-node-boots.md) | C | On a single node whose disk something else has filled, an awake app that writes is stopped, and boots with an empty cache once there is room. | open |
 | [h2-answer-waits-for-upload](bugs/open/h2-answer-waits-for-upload.md) | C | Over HTTP/2, an answer below 300 does not end while the app keeps its connection and has stopped reading the upload. | open |
 | [held-sync-interrupted](bugs/open/held-sync-interrupted.md) | C | A signal whose handler lacks `SA_RESTART` can make `syncfs` or `sync_file_range` fail with `EINTR`. | open |
-| [idle-device-taken](bugs/open/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | partly fixed |
 | [joining-node-speaks-no-tls](bugs/open/joining-node-speaks-no-tls.md) | C | A node that waits for its cluster, or reaches no copy of a shard, fails the handshake, where it should answer 503, for a name whose issued certificate it has never served. | partly fixed |
 | [jvm-agent-upsets-scripts](bugs/open/jvm-agent-upsets-scripts.md) | C | A start script fails if it has the JVM archive its classes, or reads only the first line of `java -version`. | partly fixed |
 | [jvm-chores-slow-first-wake](bugs/open/jvm-chores-slow-first-wake.md) | C | A JVM's first wake waits for the JVM's own timed chores, which can take over 500 ms on a busy node. | partly fixed |
 | [killed-celery-worker-strands-tasks](bugs/open/killed-celery-worker-strands-tasks.md) | C | The tasks that a killed Celery worker held can wait for an hour. | partly fixed |
 | [late-holder-boots](bugs/open/late-holder-boots.md) | C | After a whole cluster's start, an app can boot instead of waking if a request comes before the only node with its image is ready. | partly fixed |
+| [leftovers-kill-long-command](bugs/open/leftovers-kill-long-command.md) | C | While one command runs on, the files that ended ones left in `/tmp` count against the commands' memory, and can get any of them killed. | open |
 | [limit-outlasts-overload](bugs/open/limit-outlasts-overload.md) | C | After an overload, long polls can go on being refused, above all if more come each second than the overloaded route could answer. | partly fixed |
 | [limit-starves-uneven-app](bugs/open/limit-starves-uneven-app.md) | C | An overloaded app with very uneven answers is limited to less than it can do. | partly fixed |
 | [limit-wanders-beside-slow-route](bugs/open/limit-wanders-beside-slow-route.md) | C | Beside a slow route, an app is now and then still slow two seconds after its overload. | open |
-| [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore refuses requests for over 10 s if the top of `/data` has 20,000 names. | open |
+| [long-poll-holds-stop-first-deploy](bugs/open/long-poll-holds-stop-first-deploy.md) | C | A deploy that stops the old version first can refuse requests for up to 30 s, if they share a long poll's route or slow ones come on ever new routes. | partly fixed |
+| [many-files-slow-swap](bugs/open/many-files-slow-swap.md) | C | A restore can refuse requests for a few seconds if the top of `/data` has 20,000 names. | partly fixed |
 | [many-replicas-idle-cost](bugs/open/many-replicas-idle-cost.md) | C | A node with 40,000 replicas is not idle while it sweeps. | partly fixed |
 | [outage-costs-scheduled-calls](bugs/open/outage-costs-scheduled-calls.md) | C | A crash during a scheduled call, or an outage of over 5 minutes, can cost calls. | open |
 | [php-sessions-pile-up](bugs/open/php-sessions-pile-up.md) | C | Expired sessions of the node's PHP that hold data pile up to 60,000, and slow wakes. | partly fixed |
 | [pool-grows](bugs/open/pool-grows.md) | C | Requests that clients keep open to an app that answers none pile up for over a minute, or until they take 40% of the node's memory or half of its file descriptors. | partly fixed |
 | [rare-memory-calls-fail](bugs/open/rare-memory-calls-fail.md) | C | `MREMAP_DONTUNMAP` and `SHM_REMAP` fail, and after a wake so does `mremap` on what is taken for V8's heap. | open |
+| [reboot-waits-for-dead-node](bugs/open/reboot-waits-for-dead-node.md) | C | An app answers 503 until `remove` if one of its nodes dies while another reboots, or shortly before another crashes. | partly fixed |
 | [request-fails-unretryably](bugs/open/request-fails-unretryably.md) | C | A request whose home dies, or that meets a damaged page with no second copy, fails and is not safe to repeat. | open |
-| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets a sleeper's renewal waits for its boot. | open |
+| [roll-holds-busy-apps](bugs/open/roll-holds-busy-apps.md) | C | A roll of reboots can hold a busy app's requests for up to 5 s, and a visitor who meets the renewal of a sleeper that is connected to an outdated server waits for its boot. | partly fixed |
 | [slow-app-is-swamped](bugs/open/slow-app-is-swamped.md) | C | An app with slow answers is sent far too much before its overload shows. | partly fixed |
 | [slow-outbound-call-is-reset](bugs/open/slow-outbound-call-is-reset.md) | C | A sleep resets an outbound call that no request or job waits for, if it takes over 60 s or passes for a keepalive. | open |
 | [socket-in-shared-folder](bugs/open/socket-in-shared-folder.md) | C | A Unix socket in a shared folder refuses connections unless it is shared by itself. | partly fixed |
 | [some-databases-get-no-backup](bugs/open/some-databases-get-no-backup.md) | C | A database gets no backup if it has `CONNECTION LIMIT 0`, or if a generated column or an ambiguous name needs a search path that only its sessions set. | partly fixed |
 | [some-programs-get-no-image](bugs/open/some-programs-get-no-image.md) | C | A program that stays in a large blocking write, or that like Deno keeps SQLite open in `/tmp`, loses its memory at each sleep. | open |
 | [stalled-client-holds-much](bugs/open/stalled-client-holds-much.md) | C | A client that stops reading can hold a connection, and keep its stack awake, for an hour. | partly fixed |
-| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too if they take over 50 ms. | partly fixed |
+| [stalled-disk-looks-like-overload](bugs/open/stalled-disk-looks-like-overload.md) | C | When the disks of all of an app's replicas stall for seconds, its requests are refused as an overload, those that need no disk too if they take over a quarter as long as those that wait for it. | partly fixed |
 | [starved-node-sleeps-late](bugs/open/starved-node-sleeps-late.md) | C | On a node that is starved of processor time, an order to sleep can fail, and an idle app sleeps late. | open |
 | [stat-reads-escape-cpus](bugs/open/stat-reads-escape-cpus.md) | C | After a wake, an app that keeps reading `/proc/PID/stat` costs its node processor time outside the app's `--cpus`. | open |
 | [stop-can-empty-cache](bugs/open/stop-can-empty-cache.md) | C | A planned stop empties a volatile cache that cannot save its keys, and so does a wake under a full parent cgroup. | open |
+| [stop-outruns-wakes](bugs/open/stop-outruns-wakes.md) | C | An orderly stop with 300 awake stacks handed them over faster than they woke, and requests were refused. | partly fixed |
 | [temp-files-spoil-wakes](bugs/open/temp-files-spoil-wakes.md) | C | An app that holds a named temporary file after making very many wakes slowly, or boots. | partly fixed |
 | [tenant-passes-disk](bugs/open/tenant-passes-disk.md) | C | A tenant can pass `--disk` with PostgreSQL's catalogs, transaction records and WAL, or briefly in a build. | partly fixed |
-| [tracking-client-slows-wake](bugs/open/tracking-client-slows-wake.md) | C | An app whose Redis client caches over 2,000 keys, or uses broadcast mode, can take over 500 ms to wake, if Redis has some 500,000 keys and one of them has an expiry. | open |
-| [tunnel-speaks-no-tls](bugs/open/tunnel-speaks-no-tls.md) | C | A tunnel's local port refuses a client with `sslmode=require`. | open |
+| [tracking-client-slows-wake](bugs/open/tracking-client-slows-wake.md) | C | An app whose Redis client caches even a few keys can take over 500 ms to wake, if Redis has some 500,000 keys and one of them has an expiry. | open |
 | [upload-pins-hung-home](bugs/open/upload-pins-hung-home.md) | C | If the home's disk hangs in a write of over 1 MiB while the other two are busy, the app is down for 15 s or more. | partly fixed |
-| [view-refresh-keeps-dump-out](bugs/open/view-refresh-keeps-dump-out.md) | C | A backup is refused for as long as a job, with no pause, refreshes a materialized view and then truncates a table in one transaction. | open |
 | [waits-end-late](bugs/open/waits-end-late.md) | C | `sigtimedwait` and `semtimedop` can end late after a sleep, and now and then so can `poll` and `usleep`. | partly fixed |
+| [wakes-collapse-in-overload](bugs/open/wakes-collapse-in-overload.md) | C | When wakes keep coming faster than a node's processors can serve them, it answers only a third of what it could. | open |
 | [waves-lose-the-limit](bugs/open/waves-lose-the-limit.md) | C | An overload that comes in waves can leave an app working only for clients who have left. | open |
 | [writers-have-no-hard-bound](bugs/open/writers-have-no-hard-bound.md) | C | Beside many apps that write flat out, a node takes more than its 450 MB. | partly fixed |
-| [zone-crash-meets-move](bugs/open/zone-crash-meets-move.md) | C | A zone that crashes while a replica moves within it takes the app's quorum. | open |
 
 ### Fixed
 
@@ -461,6 +473,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-passes-over-silent-copy](bugs/fixed/recover-passes-over-silent-copy.md) | A | `recover` could pass over a newer copy on a silent node. | fixed |
 | [recovered-shard-repeats-tenures](bugs/fixed/recovered-shard-repeats-tenures.md) | A | After a shard's recovery, a token of a name's earlier owner worked on the next owner's app. | fixed |
 | [removal-hides-known-rollback](bugs/fixed/removal-hides-known-rollback.md) | A | `remove` let an app go on from a disk that was known to be old. | fixed |
+| [rename-after-restore-is-lost](bugs/fixed/rename-after-restore-is-lost.md) | A | A file that an app had synced and renamed just after a restore went back to its earlier value when the home was killed. | fixed |
 | [rename-after-syncfs-is-lost](bugs/fixed/rename-after-syncfs-is-lost.md) | A | A crash took back the answered renaming of a file that `syncfs` had synced. | fixed |
 | [repeated-restore-forgets-domains](bugs/fixed/repeated-restore-forgets-domains.md) | A | A repeated `restore-cluster` never brought back the domains that the first had left out. | fixed |
 | [repeated-restore-undoes-removals](bugs/fixed/repeated-restore-undoes-removals.md) | A | A repeated `restore-cluster` revived a revoked token | fixed |
@@ -607,6 +620,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [client-cache-outlives-expiry](bugs/fixed/client-cache-outlives-expiry.md) | B | After a wake, a Redis client's own cache served keys that had expired in the sleep. | fixed |
 | [close-hides-failed-answer](bugs/fixed/close-hides-failed-answer.md) | B | After a small `POST`, an answer that Jetty broke off reached the client as a whole one. | fixed |
 | [command-reverts-persisted-files](bugs/fixed/command-reverts-persisted-files.md) | B | A command during a deploy put the old release's files back. | fixed |
+| [commands-have-own-tmp](bugs/fixed/commands-have-own-tmp.md) | B | A lock in `/tmp` kept no two commands apart, and a command could not clear the app's scratch folders, since each had its own. | fixed |
 | [comments-decide-detection](bugs/fixed/comments-decide-detection.md) | B | A comment made a Next.js server a static site, and kept Django from migrating. | fixed |
 | [cron-command-needs-server](bugs/fixed/cron-command-needs-server.md) | B | A cron line's command did not run, and nothing said so, while the app's server could not boot. | fixed |
 | [cron-comment-makes-command](bugs/fixed/cron-comment-makes-command.md) | B | A comment after a scheduled path made the line a command, which failed at each due time. | fixed |
@@ -647,6 +661,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [first-node-loses-key](bugs/fixed/first-node-loses-key.md) | B | A node without `--join` that loses its disk and its key, and starts while no neighbour can reach it, answers 404 for every app until it is given the cluster's key. | fixed |
 | [fixed-rate-drops-runs](bugs/fixed/fixed-rate-drops-runs.md) | B | A JVM's fixed-rate task dropped runs while its app was awake, and lost its phase in a sleep. | fixed |
 | [flood-of-notices-serves-expired](bugs/fixed/flood-of-notices-serves-expired.md) | B | After a wake, a Redis client that had cached 30,000 keys or more served expired ones. | fixed |
+| [forgetting-is-overtaken](bugs/fixed/forgetting-is-overtaken.md) | B | After a wake, a Python app that had cached 1,900 of Redis's keys served expired ones. | fixed |
 | [fork-of-suspended-app](bugs/fixed/fork-of-suspended-app.md) | B | The operator's fork of a suspended app gave the customer a running copy, or was refused. | fixed |
 | [fork-repeats-boss-jobs](bugs/fixed/fork-repeats-boss-jobs.md) | B | A fork ran its parent's pg-boss jobs again, if the server took them itself. | fixed |
 | [full-cache-repeats-job](bugs/fixed/full-cache-repeats-job.md) | B | A full cache evicts the lock of a BullMQ job, which then runs twice. | fixed |
@@ -658,9 +673,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [hangups-count-as-errors](bugs/fixed/hangups-count-as-errors.md) | B | Visitors who left were counted as failures, and the first real failures were not seen. | fixed |
 | [headless-database-in-tmp](bugs/fixed/headless-database-in-tmp.md) | B | An empty or encrypted SQLite database in `/tmp` with an unusual name was saved, and then its connections did not exclude each other. | fixed |
 | [health-path-hides-page](bugs/fixed/health-path-hides-page.md) | B | Visitors got the platform's `ok` for a page that was also the health path. | fixed |
+| [held-back-logger-dies](bugs/fixed/held-back-logger-dies.md) | B | A Node app that logged over 4 MB a second ran out of memory. | fixed |
 | [held-job-sleeps-again](bugs/fixed/held-job-sleeps-again.md) | B | Work that holds sleep off, and is put to sleep on order, sleeps again half done with no wake. | fixed |
 | [hidden-kernel-state](bugs/fixed/hidden-kernel-state.md) | B | A wake changed four kinds of descriptor state that Linux does not show or cannot set. | fixed |
 | [hint-reaches-old-app](bugs/fixed/hint-reaches-old-app.md) | B | A moved domain reached its old app, if that app had not been told of the move | fixed |
+| [holder-misses-its-own-images](bugs/fixed/holder-misses-its-own-images.md) | B | An orderly stop can empty an app's cache, if the standby is looking for a home as the images reach it. | fixed |
 | [idle-period-has-no-disk](bugs/fixed/idle-period-has-no-disk.md) | B | A bill left out the disk of a period in which an app slept. | fixed |
 | [ignored-files-uploaded](bugs/fixed/ignored-files-uploaded.md) | B | Patterns in `.tidewellignore` uploaded files that git would leave out, and left out some that it would keep. | fixed |
 | [ignored-packages-skip-build](bugs/fixed/ignored-packages-skip-build.md) | B | A folder whose packages were left out of the upload was not built. | fixed |
@@ -690,12 +707,14 @@ A closed one needed no fix, or has none and is a stated limit.
 | [node-cpu-time-runs-back](bugs/fixed/node-cpu-time-runs-back.md) | B | A Node app with `prom-client` crashed at the first scrape after a wake. | fixed |
 | [node-pins-freed-memory](bugs/fixed/node-pins-freed-memory.md) | B | A wake or a draft kept shared memory alive that the app had freed, and so got it killed within its limit. | fixed |
 | [nodes-etc-is-readable](bugs/fixed/nodes-etc-is-readable.md) | B | Every app could read the node's `/etc` and `/opt`. | fixed |
+| [npm-keeps-old-archive](bugs/fixed/npm-keeps-old-archive.md) | B | With npm, a redeploy ran the old code of a local archive that had changed while its lock had not. | fixed |
 | [old-node-misreads-image](bugs/fixed/old-node-misreads-image.md) | B | During an upgrade, an old node woke a new image wrongly | fixed |
 | [old-shard-undoes-destroy-in-archive](bugs/fixed/old-shard-undoes-destroy-in-archive.md) | B | After a shard was recovered from an old copy, the archive undid a `destroy`. | fixed |
 | [output-lost-silently](bugs/fixed/output-lost-silently.md) | B | `env list`, `logs` and `tokens create` succeeded though their output could not be written. | fixed |
 | [overdue-job-hides-others](bugs/fixed/overdue-job-hides-others.md) | B | One dead letter kept a pg-boss app awake, or with `--sleep-anyway` hid its delayed jobs. | fixed |
 | [owners-change](bugs/fixed/owners-change.md) | B | A wake gave a child to another thread, took a lock from its mapping, and changed a message's sender. | fixed |
 | [parked-database-looks-idle](bugs/fixed/parked-database-looks-idle.md) | B | On a busy node, the first request could overtake a due timer's first query. | fixed |
+| [parked-jobs-stay-away](bugs/fixed/parked-jobs-stay-away.md) | B | A large backlog of pg-boss kept a fork from booting, or stayed put off after `turn on workers` had succeeded. | fixed |
 | [part-of-python-app-served](bugs/fixed/part-of-python-app-served.md) | B | Only a part of a Flask or FastAPI app was started. | fixed |
 | [pause-drops-scheduled-call](bugs/fixed/pause-drops-scheduled-call.md) | B | A pause of over a minute, or over 5 minutes without a quorum, silently dropped a daily scheduled call. | fixed |
 | [php-sessions-lost](bugs/fixed/php-sessions-lost.md) | B | The node's PHP forgot every session at once. | fixed |
@@ -707,6 +726,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [polled-file-looks-changed](bugs/fixed/polled-file-looks-changed.md) | B | A program that polls a file in `/app`, as `fs.watchFile` does, is told at each wake that it has changed. | fixed |
 | [postgis-stock-rows-not-dumped](bugs/fixed/postgis-stock-rows-not-dumped.md) | B | A change to one of PostGIS's stock reference systems is in no backup. | closed |
 | [preview-server-blocks-visitors](bugs/fixed/preview-server-blocks-visitors.md) | B | A deploy of `vite preview --host` succeeded, and every visitor got 403. | fixed |
+| [processor-load-is-wrong](bugs/fixed/processor-load-is-wrong.md) | B | After a wake, psutil gave a negative processor load, and Java a full one. | fixed |
 | [psql-goes-elsewhere](bugs/fixed/psql-goes-elsewhere.md) | B | With `PGHOSTADDR` set, `tidewell psql` went to that server. | fixed |
 | [python-range-misread](bugs/fixed/python-range-misread.md) | B | Python's ranges of versions were read by npm's rules. | fixed |
 | [rails-keeps-old-assets](bugs/fixed/rails-keeps-old-assets.md) | B | A Rails redeploy served assets with the old variables and texts. | fixed |
@@ -725,9 +745,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [restore-leaves-durable-cache](bugs/fixed/restore-leaves-durable-cache.md) | B | After `restore`, a durable Redis still had values from the replaced database. | fixed |
 | [restore-leaves-stale-cache](bugs/fixed/restore-leaves-stale-cache.md) | B | After `restore`, the cache served values from the replaced database. | fixed |
 | [restore-recomputes-in-silence](bugs/fixed/restore-recomputes-in-silence.md) | B | A restore into another major version changed stored generated values without a word. | fixed |
+| [restore-reorders-inherited-columns](bugs/fixed/restore-reorders-inherited-columns.md) | B | A restore put a child table's inherited columns first, if its parent had gained one since the child was made. | fixed |
 | [restored-cluster-has-no-bills](bugs/fixed/restored-cluster-has-no-bills.md) | B | A restored cluster had no bills from before. | fixed |
 | [resume-calls-skipped-schedule](bugs/fixed/resume-calls-skipped-schedule.md) | B | A due time within a suspension was called if the resume came within 3 s of it. | fixed |
 | [rewind-hits-new-app](bugs/fixed/rewind-hits-new-app.md) | B | A rewind took back another app than the one that it had asked about. | fixed |
+| [roll-ends-before-boot-fails](bugs/fixed/roll-ends-before-boot-fails.md) | B | `roll` can end with 0 beside an app that its command has broken, if that app is still booting at the last look. | fixed |
 | [roll-misses-failing-apps](bugs/fixed/roll-misses-failing-apps.md) | B | `roll` spreads a change that breaks apps to every node, and says that all is well. | fixed |
 | [rollback-persists-damaged-file](bugs/fixed/rollback-persists-damaged-file.md) | B | A rollback copied a damaged file into a persisted folder, where it stayed. | fixed |
 | [rolled-back-node-founds](bugs/fixed/rolled-back-node-founds.md) | B | A first node on an old copy of its disk could found a second cluster, just after its neighbours had found it out. | fixed |
@@ -756,6 +778,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [small-state-dropped](bugs/fixed/small-state-dropped.md) | B | A sleep silently dropped empty packets, a UDP error, multicast groups, socket filters and a folder's attributes. | fixed |
 | [socket-in-home-boots](bugs/fixed/socket-in-home-boots.md) | B | An app with a Unix socket in its home boots at each wake. | fixed |
 | [spa-deep-link-404](bugs/fixed/spa-deep-link-404.md) | B | A SvelteKit single-page app gave 404 for all but its front page. | fixed |
+| [stall-after-burst-boots](bugs/fixed/stall-after-burst-boots.md) | B | A disk that stood still for 5 s, after the node's own saves, made its awake stacks boot. | fixed |
 | [starved-storm-boots-sleepers](bugs/fixed/starved-storm-boots-sleepers.md) | B | When all replicas were starved, a sleeping app booted on the one without its images. | fixed |
 | [static-page-drops-folders](bugs/fixed/static-page-drops-folders.md) | B | After a static maintenance page, an app's next deploy had lost its `--persist`. | fixed |
 | [stop-loses-device](bugs/fixed/stop-loses-device.md) | B | Where nodes share a machine, a stop booted a large app that had a file open in `/data`. | fixed |
@@ -776,6 +799,8 @@ A closed one needed no fix, or has none and is a stated limit.
 | [updates-beside-awake-stacks](bugs/fixed/updates-beside-awake-stacks.md) | B | After a file that an awake stack held was updated, its new commands missed its locks on read-only files. With under 140 MiB free, PostgreSQL could load modules of another build. | fixed |
 | [upgrade-freezes-folder](bugs/fixed/upgrade-freezes-folder.md) | B | After an upgrade, a persisted folder stopped following the releases if the first one dropped a file. | fixed |
 | [upgrade-repeats-transaction-numbers](bugs/fixed/upgrade-repeats-transaction-numbers.md) | B | `db upgrade` began transaction numbers anew, so an outbox's reader could take new rows for old ones. | fixed |
+| [upgrade-reserves-a-word](bugs/fixed/upgrade-reserves-a-word.md) | B | After an upgrade, a function that read a column `system_user` gave NULL, and the verb had said nothing. | fixed |
+| [uv-installs-last-wheel](bugs/fixed/uv-installs-last-wheel.md) | B | A deploy with uv ran the last build's wheel, if that had been built again under the same version. | fixed |
 | [visitors-look-local](bugs/fixed/visitors-look-local.md) | B | Every visitor came from 127.0.0.1, and a customer could take the platform's names. | fixed |
 | [waiting-changes-swap](bugs/fixed/waiting-changes-swap.md) | B | A correction that set a variable to its present value lost to the mistake before it. | fixed |
 | [wake-header-missing](bugs/fixed/wake-header-missing.md) | B | A response that waited for a wake could lack its `Tidewell-Wake` header | fixed |
@@ -889,14 +914,18 @@ A closed one needed no fix, or has none and is a stated limit.
 | [blocked-job-frozen](bugs/fixed/blocked-job-frozen.md) | C | A BullMQ job that blocked its worker for over two minutes was frozen, with no wake. | fixed |
 | [boot-ahead-waits-for-renewals](bugs/fixed/boot-ahead-waits-for-renewals.md) | C | After a crash, boots ahead of visitors wait until the node's renewals have ended. | fixed |
 | [boss-backlog-fails-fork](bugs/fixed/boss-backlog-fails-fork.md) | C | A fork of an app with a million waiting pg-boss jobs failed to boot. | fixed |
+| [boss-fork-never-sleeps](bugs/fixed/boss-fork-never-sleeps.md) | C | A fork with pg-boss never slept once its workers were on, unless its schedules were too. | fixed |
 | [broken-off-handshakes](bugs/fixed/broken-off-handshakes.md) | C | Quick refusals could each cost a handshake that was broken off. | fixed |
 | [build-hides-bytes](bugs/fixed/build-hides-bytes.md) | C | A build passed `--disk` with files that it had deleted, or with room reserved past their ends. | fixed |
 | [build-waits-on-a-pipe](bugs/fixed/build-waits-on-a-pipe.md) | C | A named pipe made a build outlast its limit. | fixed |
+| [busy-node-blames-app](bugs/fixed/busy-node-blames-app.md) | C | An app whose wake a busy node had refused was shown as `failing`, also through its next sleep. | fixed |
 | [cache-bars-second-rewind](bugs/fixed/cache-bars-second-rewind.md) | C | A second rewind was refused for the size of Redis. | fixed |
 | [calls-take-no-detour](bugs/fixed/calls-take-no-detour.md) | C | `domains remove` failed beside a cut link, since only streams went around one. | fixed |
 | [certificate-lock](bugs/fixed/certificate-lock.md) | C | A node that died while it renewed a certificate left the name without HTTPS for two minutes | fixed |
 | [command-outlives-caller](bugs/fixed/command-outlives-caller.md) | C | Through a second node, a command with unread input outlived its caller by up to an hour | fixed |
+| [commands-files-cost-memory](bugs/fixed/commands-files-cost-memory.md) | C | A file that a command left in `/tmp` could kill the app at its next wake, or keep all later commands from running. | fixed |
 | [common-apps-fail-at-first](bugs/fixed/common-apps-fail-at-first.md) | C | Some common apps do not work as they are first deployed, and nothing says what to add. | fixed |
+| [compaction-stops-at-damage](bugs/fixed/compaction-stops-at-damage.md) | C | An image with a damaged block was never compacted, although the standby had that block. | fixed |
 | [cramped-learner-spins](bugs/fixed/cramped-learner-spins.md) | C | A new replica that lacked room was tried every second for ever. | fixed |
 | [crash-delays-celery-tasks](bugs/fixed/crash-delays-celery-tasks.md) | C | After a crash, the tasks that Celery's workers held came back an hour later. | fixed |
 | [crash-delays-rq-jobs](bugs/fixed/crash-delays-rq-jobs.md) | C | After a crash, the jobs of an app with RQ's scheduler waited for up to a minute. | fixed |
@@ -916,6 +945,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [dashboard-misleads](bugs/fixed/dashboard-misleads.md) | C | The dashboard kept old warnings, hid new ones on a phone, and showed one account's app name to the next. | fixed |
 | [dashboard-moves-selection](bugs/fixed/dashboard-moves-selection.md) | C | The dashboard lost or moved a selection in the log when lines that had come together scrolled away | fixed |
 | [dead-node-keeps-vote](bugs/fixed/dead-node-keeps-vote.md) | C | A dead node keeps its vote for good after a drain that failed, or while its successor has no room. | fixed |
+| [deepest-folder-holds-nothing](bugs/fixed/deepest-folder-holds-nothing.md) | C | A file inside exactly 128 folders was refused, though the limit is 128. | fixed |
 | [default-runtime-lists](bugs/fixed/default-runtime-lists.md) | C | The default list of Python's versions had gone, and only the first page of Ruby's was read. | fixed |
 | [deleted-data-keeps-room](bugs/fixed/deleted-data-keeps-room.md) | C | What an awake app had deleted stayed on its replicas' disks | fixed |
 | [deleted-room-comes-late](bugs/fixed/deleted-room-comes-late.md) | C | A full volume refused a write after a delete, on a starved node | fixed |
@@ -939,25 +969,29 @@ A closed one needed no fix, or has none and is a stated limit.
 | [earlier-redis-cannot-replay](bugs/fixed/earlier-redis-cannot-replay.md) | C | After a takeover by a node with an earlier Redis, an app with a durable cache can stay down until it is moved back. | fixed |
 | [emptied-replica-never-moves](bugs/fixed/emptied-replica-never-moves.md) | C | A follower that had given up its copy for lack of room was not replaced when a larger node joined, and its node could not be drained. | fixed |
 | [equal-disks-move-stack](bugs/fixed/equal-disks-move-stack.md) | C | A large import on disks that are all equally slow can have its stack stopped as after a crash. | fixed |
+| [errors-name-nodes](bugs/fixed/errors-name-nodes.md) | C | A customer could read a node's address or path in the error of a deploy or command, or in a 500. | fixed |
 | [exec-outlasts-freeze](bugs/fixed/exec-outlasts-freeze.md) | C | A sleep could fail if a process with threads was in `exec` just then. | fixed |
 | [expired-own-certificate](bugs/fixed/expired-own-certificate.md) | C | An expired certificate of the operator's was served although a valid one had been given | fixed |
 | [expiry-cut-short](bugs/fixed/expiry-cut-short.md) | C | An expired fork kept its name and domains, and answered 503. | fixed |
 | [failed-commit-leaves-cluster](bugs/fixed/failed-commit-leaves-cluster.md) | C | A restore that failed at its commit left the database over its quota | fixed |
+| [failed-hand-over-holds-visitors](bugs/fixed/failed-hand-over-holds-visitors.md) | C | An app that could not start after a hand-over held each visitor for two minutes, with no end. | fixed |
+| [failed-home-is-not-booted-ahead](bugs/fixed/failed-home-is-not-booted-ahead.md) | C | An app whose home's disk has filled under it is not booted ahead elsewhere, so its next visitor waits for the boot. | fixed |
 | [false-standstill](bugs/fixed/false-standstill.md) | C | A node took a pause of its process, or a leap of one peer's clock, for a standstill of its machine, and exited. | fixed |
 | [far-file-times-wrap](bugs/fixed/far-file-times-wrap.md) | C | A file in /data that was dated 2400 read back as 1815. | fixed |
 | [far-release-times-wrap](bugs/fixed/far-release-times-wrap.md) | C | A release's file that was dated after 2262 got a time in the past. | fixed |
-| [few-cached-keys-slow-wake](bugs/fixed/few-cached-keys-slow-wake.md) | C | An app whose Redis client cached even a few keys took over 500 ms to wake, if Redis had 600,000 and one of them had an expiry. | fixed |
 | [files-passed-over-in-silence](bugs/fixed/files-passed-over-in-silence.md) | C | `deploy` passed over `.env.local` and `Procfile.txt` without naming them. | fixed |
 | [filled-volume-in-used-data](bugs/fixed/filled-volume-in-used-data.md) | C | An app that has written in `/data` does not get an image's new `VOLUME` there if the image has files in it. | fixed |
 | [first-connections-reset](bugs/fixed/first-connections-reset.md) | C | Connections that waited for Redis to be made were reset past 512. | fixed |
 | [first-deploy-dies-before-its-log](bugs/fixed/first-deploy-dies-before-its-log.md) | C | A first deploy whose node died between the name and the log could never be repeated. | fixed |
 | [flapping-node-blocks-reboots](bugs/fixed/flapping-node-blocks-reboots.md) | C | A demoted node that returns and dies again makes every later reboot wait for it. | fixed |
+| [fleet-share-hid-boots](bugs/fixed/fleet-share-hid-boots.md) | C | A plain `fleet-share` did not tag an awake stack's answer as a cold start if only its new boot showed that. | fixed |
 | [follower-holds-log](bugs/fixed/follower-holds-log.md) | C | While one replica was away, the other follower kept a sleeping stack's log open and in memory for 30 s. | fixed |
 | [fork-forgets-demoted-voter](bugs/fixed/fork-forgets-demoted-voter.md) | C | A fork that was made beside a demoted node had no place for it, and so stayed down after `remove` of a second node. | fixed |
 | [fork-inherits-ceiling](bugs/fixed/fork-inherits-ceiling.md) | C | A limited token could raise a fork's limits to its parent's ceiling. | fixed |
 | [former-home-keeps-drafts](bugs/fixed/former-home-keeps-drafts.md) | C | A node that a busy stack had left kept up to four times its image on disk. | fixed |
 | [former-standby-keeps-images](bugs/fixed/former-standby-keeps-images.md) | C | A replica that had once been a stack's standby kept its spent images for good. | fixed |
 | [four-voters-lose-zone](bugs/fixed/four-voters-lose-zone.md) | C | A move that gave way left an app's quorum to one zone | fixed |
+| [freed-disk-refuses-takeover](bugs/fixed/freed-disk-refuses-takeover.md) | C | A node that had handed an app away for a short disk refused it for two more minutes, though it had room again. | fixed |
 | [full-branch-name](bugs/fixed/full-branch-name.md) | C | `--ref refs/heads/BRANCH` found only a URL's default branch. | fixed |
 | [full-data-bars-boot](bugs/fixed/full-data-bars-boot.md) | C | After a failed deploy, an app with a full `/data` could neither boot nor run `rm`. | fixed |
 | [full-data-does-not-restore](bugs/fixed/full-data-does-not-restore.md) | C | The backup of a full `/data` could not be restored under the same limit. | fixed |
@@ -970,9 +1004,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [half-of-the-processors](bugs/fixed/half-of-the-processors.md) | C | Workers that were to take half of the processors took up to twice all of them. | fixed |
 | [half-there-app-asks-to-retry](bugs/fixed/half-there-app-asks-to-retry.md) | C | A command for a half-made or half-destroyed app said that the node does not hold the stack, and to try again. | fixed |
 | [held-ask-misses-successor](bugs/fixed/held-ask-misses-successor.md) | C | A drain that begins during a save can lose the cache, with no fault. | fixed |
+| [hitch-excuses-slow-disk](bugs/fixed/hitch-excuses-slow-disk.md) | C | A home whose processors stall now and then keeps a busy app on its throttled disk. | fixed |
 | [http10-over-tls](bugs/fixed/http10-over-tls.md) | C | `curl --http1.0` could not connect over HTTPS | fixed |
 | [hung-upload-holds-on](bugs/fixed/hung-upload-holds-on.md) | C | An upload to the archive that hung was given up only after 6 hours. | fixed |
 | [hyphens-get-no-certificate](bugs/fixed/hyphens-get-no-certificate.md) | C | An app with a name such as `my--shop` was deployed, and never got a certificate | fixed |
+| [idle-device-taken](bugs/fixed/idle-device-taken.md) | C | An app with an SQLite database boots at its next wake if another program takes its loop device just after a sleep, by its name or among more than four at once. | fixed |
 | [idle-stack-cpu](bugs/fixed/idle-stack-cpu.md) | C | An awake stack that does nothing takes about 0.6 of the CPU that it did, and the aim is half. | closed |
 | [interrupted-client-blames-node](bugs/fixed/interrupted-client-blames-node.md) | C | A client that was sent a signal said that it had lost the node. | fixed |
 | [issuer-outage-locks-out](bugs/fixed/issuer-outage-locks-out.md) | C | A short outage of the certificate issuer denied apps their certificates for three hours. | fixed |
@@ -980,8 +1016,10 @@ A closed one needed no fix, or has none and is a stated limit.
 | [joining-node-drops-upload](bugs/fixed/joining-node-drops-upload.md) | C | A node that waited for its cluster reset large uploads, and did not answer HTTP/2 without TLS | fixed |
 | [killed-node-leaves-mount](bugs/fixed/killed-node-leaves-mount.md) | C | A node that was killed in a wake could leave a dead mount. | fixed |
 | [killed-upload-leaves-litter](bugs/fixed/killed-upload-leaves-litter.md) | C | A node that was killed in an upload left the unfinished object in the archive. | fixed |
+| [lane-change-kills](bugs/fixed/lane-change-kills.md) | C | A woken app that faulted or moved memory without pause could be killed, with "watch a descriptor: file exists". | fixed |
 | [large-cache-never-sleeps](bugs/fixed/large-cache-never-sleeps.md) | C | An app with a worker and five million keys never slept. | fixed |
 | [large-index-fails-backups](bugs/fixed/large-index-fails-backups.md) | C | A large IVFFlat index failed every backup and restore. | fixed |
+| [large-roll-never-ends](bugs/fixed/large-roll-never-ends.md) | C | A roll of thousands of nodes never ends, since some node or app is always unwell. | fixed |
 | [last-moment-job-waits](bugs/fixed/last-moment-job-waits.md) | C | A job that an app's own timer gives Sidekiq or BullMQ in the last seconds before a sleep waited for the next wake. | fixed |
 | [late-event-stream-is-cut](bugs/fixed/late-event-stream-is-cut.md) | C | A drain or an orderly restart cut every event stream that began after the order, however short. | fixed |
 | [limits-of-recovery](bugs/fixed/limits-of-recovery.md) | C | Six limits of recovery, repair and old releases were looked at again, and stay. | closed |
@@ -993,9 +1031,11 @@ A closed one needed no fix, or has none and is a stated limit.
 | [lookalike-keys-wake](bugs/fixed/lookalike-keys-wake.md) | C | An app's own keys passed for a Sidekiq namespace. | fixed |
 | [lookups-dropped](bugs/fixed/lookups-dropped.md) | C | Name lookups past 64 at once failed. | fixed |
 | [lost-folder-heals-late](bugs/fixed/lost-folder-heals-late.md) | C | A replica's folder that was lost while its node was down could stay lost until its stack's next wake. | fixed |
+| [lost-page-stops-loads](bugs/fixed/lost-page-stops-loads.md) | C | One lost page ended all loading ahead for its process, which then took a fault for each of the others. | fixed |
 | [mark-says-unmounted](bugs/fixed/mark-says-unmounted.md) | C | `mark` and `fork` could fail with "volume was unmounted", which did not say what became of them. | fixed |
 | [meta-keys-bar-sleep](bugs/fixed/meta-keys-bar-sleep.md) | C | An app with a worker never slept if it had many hashes named like `user:ID:meta`. | fixed |
 | [missing-workdir](bugs/fixed/missing-workdir.md) | C | An image whose `WORKDIR` is a folder that the app's own `/data` lacks, does not start. | fixed |
+| [move-bounces-off-home-without-postgres](bugs/fixed/move-bounces-off-home-without-postgres.md) | C | `move`, `run` and other verbs failed with "its home keeps moving" after the app's home had restarted without the database's PostgreSQL. | fixed |
 | [move-to-own-home-fails](bugs/fixed/move-to-own-home-fails.md) | C | `move` to the node that is an app's home already fails while requests keep coming. | fixed |
 | [moved-to-prepared-node](bugs/fixed/moved-to-prepared-node.md) | C | A sleeping app that is moved onto a node after its `prepare-reboot` boots with an empty cache, if no node can then run its images. | fixed |
 | [moving-import-is-cut](bugs/fixed/moving-import-is-cut.md) | C | An import that made steady progress on a slow disk got 502 after 35 s. | fixed |
@@ -1043,14 +1083,18 @@ A closed one needed no fix, or has none and is a stated limit.
 | [recover-fails-when-overtaken](bugs/fixed/recover-fails-when-overtaken.md) | C | `recover` could report a failure for a group that it had recovered. | fixed |
 | [recover-picks-full-partner](bugs/fixed/recover-picks-full-partner.md) | C | `recover` paired a survivor with a full node although another had room. | fixed |
 | [redis-timeout-counts-sleep](bugs/fixed/redis-timeout-counts-sleep.md) | C | If an app sets Redis's `timeout`, a sleep closes connections that the app would have kept alive. | fixed |
+| [redis-trial-outlives-node](bugs/fixed/redis-trial-outlives-node.md) | C | A node that was killed while it tried Redis's file format left a `redis-server` running for good. | fixed |
 | [ref-breaks-relative-submodule](bugs/fixed/ref-breaks-relative-submodule.md) | C | `deploy FOLDER --ref` failed on a submodule with a relative URL. | fixed |
 | [refused-beside-own-loads](bugs/fixed/refused-beside-own-loads.md) | C | Requests were refused while the node loaded their app's heap from a good disk. | fixed |
+| [refused-copy-is-retried](bugs/fixed/refused-copy-is-retried.md) | C | A node that had no room for a moving replica went on fetching it for ten minutes. | fixed |
 | [refused-datagram-spoils-image](bugs/fixed/refused-datagram-spoils-image.md) | C | An IPv6 UDP socket with a pending refusal from an IPv4 address made every wake a boot. | fixed |
+| [refused-fault-kills](bugs/fixed/refused-fault-kills.md) | C | After a wake, touching a `PROT_NONE` page whose stored copy was damaged could kill the app, which never needed that page. | fixed |
 | [regain-test-guesses](bugs/fixed/regain-test-guesses.md) | C | The test of regained device numbers failed beside thousands of other mounts. | fixed |
 | [release-of-404s-goes-live](bugs/fixed/release-of-404s-goes-live.md) | C | A release that gives only 404 goes live if the app has no health path. | fixed |
 | [renamed-open-file-boots](bugs/fixed/renamed-open-file-boots.md) | C | An app boots without a clean stop if a shared file that it has open, or that file's folder, was renamed and replaced before its sleep. | fixed |
 | [repeats-swamp-slow-cluster](bugs/fixed/repeats-swamp-slow-cluster.md) | C | A slow cluster swamped itself with repeated messages. | fixed |
 | [restart-help-overpromises](bugs/fixed/restart-help-overpromises.md) | C | The help of `restart` said that it drops no requests, which the manual does not promise. | fixed |
+| [restore-begins-without-its-postgres](bugs/fixed/restore-begins-without-its-postgres.md) | C | A restore from the archive, or a fork, failed if it began on a replica that lacked the database's PostgreSQL, though others had it. | fixed |
 | [restore-invents-root-mode](bugs/fixed/restore-invents-root-mode.md) | C | A data.tar with no entry for `./` set /data to 755. | fixed |
 | [restore-locked-out](bugs/fixed/restore-locked-out.md) | C | A restore could not replace a database that let nobody in | fixed |
 | [restore-loses-root-mode](bugs/fixed/restore-loses-root-mode.md) | C | A restore lost the mode of /data itself. | fixed |
@@ -1062,6 +1106,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [roll-acts-on-old-look](bugs/fixed/roll-acts-on-old-look.md) | C | `roll` restarts a node beside one that has died since it last looked, or beside a short disk. | fixed |
 | [roll-check-ignores-placement](bugs/fixed/roll-check-ignores-placement.md) | C | `tidelab chaos` ends a run if `roll` restarts a node while another is away, even if the two share no stack. | fixed |
 | [roll-outruns-reboot](bugs/fixed/roll-outruns-reboot.md) | C | `roll --reboot` takes a package's restart for the reboot, and takes two machines down at once. | fixed |
+| [roll-trusts-old-disk-report](bugs/fixed/roll-trusts-old-disk-report.md) | C | `roll` restarts a node beside a disk that has filled in the last few seconds, and so stops the writes of the apps that they share. | fixed |
 | [rolling-reboot-strands-stacks](bugs/fixed/rolling-reboot-strands-stacks.md) | C | Stopping the next node soon after a reboot stranded stacks. | fixed |
 | [run-under-nohup](bugs/fixed/run-under-nohup.md) | C | `nohup tidewell run` from a terminal failed with "bad file descriptor". | fixed |
 | [same-as-plain-linux](bugs/fixed/same-as-plain-linux.md) | C | Late times of access, locks on shared files and visitors from the proxy's address are as on plain Linux or behind nginx. | closed |
@@ -1093,6 +1138,9 @@ A closed one needed no fix, or has none and is a stated limit.
 | [slow-to-listen](bugs/fixed/slow-to-listen.md) | C | On a busy machine, a node could take over 2 s to listen. | fixed |
 | [special-pages-get-wrong-type](bugs/fixed/special-pages-get-wrong-type.md) | C | A site's `404.html` was always called UTF-8, and `apple-app-site-association` plain text. | fixed |
 | [spent-wishes-hide-a-wake](bugs/fixed/spent-wishes-hide-a-wake.md) | C | A thousand spent files in `/tmp/tidewell` silently hid a wake or a hold. | fixed |
+| [stall-prices-streams](bugs/fixed/stall-prices-streams.md) | C | After one stall of a quick disk, its large reads stayed priced as a capped disk's, so wakes did without them. | fixed |
+| [standby-withholds-block](bugs/fixed/standby-withholds-block.md) | C | A damaged page killed a woken app although its standby had that page, if the standby was an image behind. | fixed |
+| [starting-node-refuses](bugs/fixed/starting-node-refuses.md) | C | At each orderly restart, a node answers 503 between opening its ports and joining its cluster. | fixed |
 | [status-hides-destruction](bugs/fixed/status-hides-destruction.md) | C | `status` showed nothing amiss for an app whose destruction was recorded and not finished. | fixed |
 | [stop-cuts-downloads](bugs/fixed/stop-cuts-downloads.md) | C | An orderly stop cut downloads that had only to leave the node's sockets. | fixed |
 | [stop-cuts-https-requests](bugs/fixed/stop-cuts-https-requests.md) | C | One stream on a node's plain port made its orderly stop break off HTTPS requests. | fixed |
@@ -1100,6 +1148,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [stop-cuts-relayed-orders](bugs/fixed/stop-cuts-relayed-orders.md) | C | An orderly stop cut the commands and backups that the node only relayed. | fixed |
 | [stop-cuts-slow-request](bugs/fixed/stop-cuts-slow-request.md) | C | An orderly stop breaks off a slow request of a busy app well within its 10 s. | fixed |
 | [stop-outlasts-grace](bugs/fixed/stop-outlasts-grace.md) | C | A stop that meets a deploy, a stubborn old version and long polls runs out of time, and loses the cache. | fixed |
+| [stop-resets-websockets](bugs/fixed/stop-resets-websockets.md) | C | An orderly stop of a node reset the WebSockets that only entered through it after 1.5 s, where they are promised 10. | fixed |
 | [stop-waits-for-mending](bugs/fixed/stop-waits-for-mending.md) | C | A stop can spend its time for leaving groups on a move that mends a release. | fixed |
 | [stop-waits-for-old-version](bugs/fixed/stop-waits-for-old-version.md) | C | A stop soon after a deploy holds every request for up to 55 s. | fixed |
 | [stopped-roll-ends-renewals](bugs/fixed/stopped-roll-ends-renewals.md) | C | After a roll of reboots has stopped, its node renews nothing until it restarts. | fixed |
@@ -1117,6 +1166,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [trial-crowds-volumes](bugs/fixed/trial-crowds-volumes.md) | C | One app's backup made another app's writes fail for lack of disk | fixed |
 | [trial-slow-with-many-views](bugs/fixed/trial-slow-with-many-views.md) | C | A backup took many times as long with many views, or with two materialized views that read each other | fixed |
 | [tunnel-meets-a-move](bugs/fixed/tunnel-meets-a-move.md) | C | A tunnel that is opened while its app moves can fail, with no fault in force | fixed |
+| [tunnel-speaks-no-tls](bugs/fixed/tunnel-speaks-no-tls.md) | C | A tunnel's local port refused a client with `sslmode=require`. | fixed |
 | [tunnel-url-scheme](bugs/fixed/tunnel-url-scheme.md) | C | SQLAlchemy refused the URL that `tunnel` prints. | fixed |
 | [unaware-home-strands-workers](bugs/fixed/unaware-home-strands-workers.md) | C | A home that came back at once with a damaged log left the app's workers down until a visitor came. | fixed |
 | [unit-gives-up](bugs/fixed/unit-gives-up.md) | C | systemd gives a node up after five failed starts | fixed |
@@ -1129,6 +1179,7 @@ A closed one needed no fix, or has none and is a stated limit.
 | [url-as-domain](bugs/fixed/url-as-domain.md) | C | `domains add APP https://...` blamed a variable that is not set. | fixed |
 | [url-breaks-asyncpg](bugs/fixed/url-breaks-asyncpg.md) | C | SQLAlchemy with asyncpg could not use `DATABASE_URL` until the app removed `?sslmode=disable`. | fixed |
 | [verbs-need-current-files](bugs/fixed/verbs-need-current-files.md) | C | If the current release's files were lost, a deploy, a rollback, a backup and `psql` all failed | fixed |
+| [view-refresh-keeps-dump-out](bugs/fixed/view-refresh-keeps-dump-out.md) | C | A backup was refused for as long as a job, with no pause, refreshed a materialized view and then truncated a table in one transaction. | fixed |
 | [view-without-usr](bugs/fixed/view-without-usr.md) | C | A node that was short of descriptors could give a stack a sandbox without `/usr`. | fixed |
 | [volume-in-data-missing](bugs/fixed/volume-in-data-missing.md) | C | An image's `VOLUME /data/uploads` was not there. | fixed |
 | [vote-never-returns](bugs/fixed/vote-never-returns.md) | C | A demoted node never gets its vote back on disks that are nine tenths full. | fixed |
@@ -1138,4 +1189,5 @@ A closed one needed no fix, or has none and is a stated limit.
 | [workers-revived-once](bugs/fixed/workers-revived-once.md) | C | An app with workers was booted only once after a crash. | fixed |
 | [workers-stranded](bugs/fixed/workers-stranded.md) | C | After a crash, workers stayed down if a tunnel came first, or the crash ended a rewind. | fixed |
 | [working-set-fills-short-disk](bugs/fixed/working-set-fills-short-disk.md) | C | An app could not fall asleep on a disk that had room for its memory, but not for its working set as well. | fixed |
+| [zone-crash-meets-move](bugs/fixed/zone-crash-meets-move.md) | C | A zone that crashes while a replica moves within it takes the app's quorum. | fixed |
 | [zone-stop-meets-move](bugs/fixed/zone-stop-meets-move.md) | C | An orderly stop of a zone can break off an app's requests if one of its replicas is moving within that zone. | fixed |

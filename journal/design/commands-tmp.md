@@ -2,7 +2,7 @@
 
 Topic: Saving and waking processes. A command mounts the app's `/tmp`, unless running commands have another, so that its locks and removals mean what they do on one machine.
 
-**The problem.** The manual gives a command the app's files, and [its `/tmp` was its own](../bugs/open/commands-have-own-tmp.md).
+**The problem.** The manual gives a command the app's files, and [its `/tmp` was its own](../bugs/fixed/commands-have-own-tmp.md).
 
 | Way | Lock between commands | Clearing a scratch folder | A lock or file of the app's in `/tmp` | Drawback |
 |---|---|---|---|---|

@@ -4,7 +4,7 @@ Topic: Data and ownership. The successor stays a learner through the hand-over, 
 
 ## The problem
 
-A move made its successor a fourth voter, handed the app over, and dropped the mover. The quorum of four is three, and the two usually share a zone. [That zone's crash](../bugs/open/zone-crash-meets-move.md) took the quorum for as long as images were copied, which can be minutes.
+A move made its successor a fourth voter, handed the app over, and dropped the mover. The quorum of four is three, and the two usually share a zone. [That zone's crash](../bugs/fixed/zone-crash-meets-move.md) took the quorum for as long as images were copied, which can be minutes.
 
 ## The options
 

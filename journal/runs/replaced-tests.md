@@ -34,7 +34,7 @@ A model that wrote none of them read these at `a6c79b70`.
 
 | What | Verdict |
 |---|---|
-| `TestAHomeTooShortForTheImagesHandsOverByACleanStop` | The same limit and assertions, and now surely the case that it names. **It lost a case:** a disk that the hand-over's own checkpoint fills. `TestFullDiskOnTheHome` fills the disk under writes, and not so. **Mended** by `TestAHomeThatACheckpointFillsIsLeft`, which showed [a lesser bug](../bugs/open/failed-home-is-not-booted-ahead.md) |
+| `TestAHomeTooShortForTheImagesHandsOverByACleanStop` | The same limit and assertions, and now surely the case that it names. **It lost a case:** a disk that the hand-over's own checkpoint fills. `TestFullDiskOnTheHome` fills the disk under writes, and not so. **Mended** by `TestAHomeThatACheckpointFillsIsLeft`, which showed [a lesser bug](../bugs/fixed/failed-home-is-not-booted-ahead.md) |
 | `TestASlowDiskRefusesOnlyWhatNeedsItAndBeforeTheApp` | As strict. It repeats only its set-up, at most five times, until the heap is on the disk |
 | `TestOutdatedStacksAreRenewedWithTheirKeys` | As strict, with the servers' new period as short as the apps' |
 | `test/ops`: `archive_losses`, `forks`, `https`; `test/e2e`: `requests` | As strict or stricter: one more release, an owner, a parameter, one more line |

@@ -16,7 +16,7 @@ They had the promises and the list of known bugs, and no word on what we thought
 | | [A failed answer looked whole](../bugs/fixed/close-hides-failed-answer.md) | Fixed |
 | | [Two versions with one pid ran a job twice](../bugs/fixed/same-pid-doubles-jobs.md) | Fixed |
 | | [A client's own cache outlived an expiry](../bugs/fixed/client-cache-outlives-expiry.md) | Fixed |
-| | [Commands have a `/tmp` of their own](../bugs/open/commands-have-own-tmp.md) | Open |
+| | [Commands have a `/tmp` of their own](../bugs/fixed/commands-have-own-tmp.md) | Open |
 | | [A debugger went live](../bugs/fixed/unexpanded-switch-is-on.md), [a cron command needed the server](../bugs/fixed/cron-command-needs-server.md), [old Node did not boot](../bugs/fixed/old-node-cannot-parse-shim.md), [an empty variable was ignored](../bugs/fixed/empty-variable-is-ignored.md) | Fixed |
 | Operator | [One rotten object stopped the archive](../bugs/fixed/rotten-object-stops-archive.md) | Fixed |
 | | [A node of a lost cluster ended the restored one](../bugs/fixed/survivor-ends-restored-cluster.md) | Fixed |

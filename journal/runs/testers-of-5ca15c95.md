@@ -18,7 +18,7 @@ Each has a fix, though `.env.local` and `Procfile.txt` are only named, and still
 | Overload | One, so the fix was [undone](../bugs/open/waves-lose-the-limit.md) | |
 | Detection | One, likewise [undone](../bugs/fixed/wrapper-hides-mode.md) | More spellings of a server, now refused, and [a test's program](../bugs/fixed/go-namesakes.md) |
 | Waits and shared folders | None in 226 sleeps | [A link](../bugs/fixed/shared-link-with-dots.md). A shared file that is away reads as empty |
-| Backups and the archive | | [A refreshed view](../bugs/open/view-refresh-keeps-dump-out.md), and [three after a second restore](../bugs/fixed/twice-restored-forgets-first.md) |
+| Backups and the archive | | [A refreshed view](../bugs/fixed/view-refresh-keeps-dump-out.md), and [three after a second restore](../bugs/fixed/twice-restored-forgets-first.md) |
 
 ## Long tests
 

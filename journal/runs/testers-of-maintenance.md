@@ -11,7 +11,7 @@ The programs were those of `a12597a6`, and for drafts of `5e751c63`, which still
 | [A demoted home's sleeper lost its cache](../bugs/fixed/demoted-home-loses-cache.md) | Fixed |
 | [A fork had no place for a demoted node](../bugs/fixed/fork-forgets-demoted-voter.md) | Fixed |
 | A node with the receipt of an old deposit did not start beside neighbours that had gone back to `53947997` | Gone with the deposits |
-| [An app is not booted ahead away from a full disk](../bugs/open/failed-home-is-not-booted-ahead.md) | Open |
+| [An app is not booted ahead away from a full disk](../bugs/fixed/failed-home-is-not-booted-ahead.md) | Open |
 
 The first two have one cause: code that asked for a stack's voters, and meant its replicas.
 

@@ -16,7 +16,7 @@ They ran each script against `3674944e` too, which tells a new bug from a gap. N
 | | | [A deploy that stops first refuses requests while a long poll ends](../bugs/fixed/websocket-shortens-grace.md) | Yes | Kept, as the price of that poll's 30 s |
 | Databases, archive, bills | `70e48d5a` | [`db upgrade` refused new keywords](../bugs/fixed/upgrade-changes-values.md), and [20,000 sequences took 17 s to recover](../bugs/fixed/sequences-go-back.md) | Yes | Fixed |
 | | | Gaps in archived [suspensions](../bugs/fixed/restore-revives-revoked-token.md) and [bills](../bugs/fixed/restored-cluster-has-no-bills.md), and in the upgrade's trial | No | Fixed |
-| | | A restore [computes columns again](../bugs/fixed/restore-recomputes-in-silence.md), or [reorders them](../bugs/open/restore-reorders-inherited-columns.md), in silence | No | Both are named now. The order is open |
+| | | A restore [computes columns again](../bugs/fixed/restore-recomputes-in-silence.md), or [reorders them](../bugs/fixed/restore-reorders-inherited-columns.md), in silence | No | Both are named now. The order is open |
 | Jobs, and the repairs above | `3e0e18c3` | [Our advice for a cron line dropped half of it](../bugs/fixed/cron-comment-makes-command.md) | Yes | Fixed |
 | | | [A caching client slows each wake](../bugs/open/tracking-client-slows-wake.md) | Yes | Open |
 | | | [A backlog of pg-boss failed a fork](../bugs/fixed/boss-backlog-fails-fork.md) | Yes | Fixed, but it is slow |

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank C.
 
-**Found by** a tester, a model, of [the fix that shares `/tmp`](../open/commands-have-own-tmp.md). No release has it.
+**Found by** a tester, a model, of [the fix that shares `/tmp`](../fixed/commands-have-own-tmp.md). No release has it.
 
 | How it showed | Cause | Fix |
 |---|---|---|

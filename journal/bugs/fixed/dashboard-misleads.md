@@ -14,6 +14,6 @@ Status: fixed. Rank C.
 | No account, and no expiry or switches of a fork | | They are shown, and the account also in each question |
 | An empty page on a paused node; "400" for a control character | | "Signing in", and the words for a bad token |
 
-**Left.** A deploy's output is shown as it is, so it may name a flag of the command line. Some errors [still name a node](../open/errors-name-nodes.md).
+**Left.** A deploy's output is shown as it is, so it may name a flag of the command line. Some errors [still name a node](../fixed/errors-name-nodes.md).
 
 **Tests.** `TestDashboardForCustomers`, `TestOnlyTheOperatorLearnsANodesAddressFromAnOutage`.
