@@ -241,7 +241,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [goodput](runs/goodput.md) | Held for a minute, twice the nodes' capacity cut their goodput to a third of its peak. No request failed and nothing booted. Stands: yes. |
 | Tests and measurements | [last-check](runs/last-check.md) | In two checks of 141 minutes together, no write was lost and no answer was wrong. A `destroy` that a fault cuts short cannot be repeated, which ended the final code's faults early. |
 | Tests and measurements | [long-check](runs/long-check.md) | Thirty minutes of faults under an outside checker lost nothing, and found one cause of boots. Stands: yes. |
-| Tests and measurements | [long-tests-after-3390b2de](runs/long-tests-after-3390b2de.md) | Of 123 long tests, 89 passed, three of them once they were mended. The other 34 were not run to their end, so `make test-long` has still never passed whole. |
+| Tests and measurements | [long-tests-after-3390b2de](runs/long-tests-after-3390b2de.md) | Of about 120 long tests, 89 passed, three of them once they were mended. The others were not run to their end, so `make test-long` has still never passed whole. |
 | Tests and measurements | [long-tests-again](runs/long-tests-again.md) | No loss and no wrong answer was reported, but seven tests failed on a swamped machine. All have passed since, two of them after a change. |
 | Tests and measurements | [long-tests-at-4fd2b377](runs/long-tests-at-4fd2b377.md) | All 54 fuzzers and 87 long tests passed, and none showed a loss or a wrong answer. One test was outdated, two missed `takeover` on a swamped machine, and 23 were not run to their end. |
 | Tests and measurements | [long-tests](runs/long-tests.md) | No loss and no wrong answer; two broken tests were mended, one small bug was found, and `make test-long` has not passed as a whole. |

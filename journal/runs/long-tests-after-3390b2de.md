@@ -1,6 +1,6 @@
 # The long tests, run in parts after `3390b2de`
 
-Topic: Tests and measurements. Of 123 long tests, 89 passed, three of them once they were mended. The other 34 were not run to their end, so `make test-long` has still never passed whole.
+Topic: Tests and measurements. Of about 120 long tests, 89 passed, three of them once they were mended. The others were not run to their end, so `make test-long` has still never passed whole.
 
 They ran three at a time on three cores of a shared machine, at a load of 45 to 110, at several commits between `b84bc3af` and `2a00dc7c`. Tests that were added later are not counted.
 

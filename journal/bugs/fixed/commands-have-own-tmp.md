@@ -10,6 +10,6 @@ Status: fixed. Rank B.
 
 **Cost.** What a command leaves in `/tmp` now stays, as on any machine. It counts against the 128 MiB that a sleep saves, and [at first cost more](../fixed/commands-files-cost-memory.md). The caches of npm and Bun are still each command's own. While commands keep the scratch folders of two earlier starts of the app, a new one is refused, and told why.
 
-**Left.** [A new image with files in `/tmp` still breaks a lock](image-deploy-breaks-lock.md).
+**Left.** [A new image with files in `/tmp` still breaks a lock](../open/image-deploy-breaks-lock.md).
 
 **Tests** in `internal/host`: `TestACommandSharesTheAppsTmp`, `TestACommandClearsTheAppsScratchFolder` and `TestALockInTmpKeepsCommandsApartWhateverTheAppDoes`.

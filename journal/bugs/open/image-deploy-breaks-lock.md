@@ -2,7 +2,7 @@
 
 Status: open. Rank B.
 
-**Found by** a tester, a model, in two runs of two. It is what [sharing `/tmp`](commands-have-own-tmp.md) left. After the deploy, `flock -n /tmp/job.lock` succeeded while the first job still ran. An app from a folder keeps its locks, and so does an image whose `/tmp` is empty.
+**Found by** a tester, a model, in two runs of two. It is what [sharing `/tmp`](../fixed/commands-have-own-tmp.md) left. After the deploy, `flock -n /tmp/job.lock` succeeded while the first job still ran. An app from a folder keeps its locks, and so does an image whose `/tmp` is empty.
 
 **Cause.** An image's `/tmp` is a part of its files, so its commands borrow none from another image (`lacksSeed` in `host/command_tmp.go`).
 

@@ -2,7 +2,7 @@
 
 Status: open. Rank C.
 
-**Found by** a tester, a model, in two runs of two. It came with [sharing `/tmp`](commands-have-own-tmp.md), and [the first repair](../fixed/commands-files-cost-memory.md) missed it. Under `--memory 256M`, five files of 60 MB got a long command killed that had written none. Beside a small one, `rm` was killed. The message does not name `/tmp`.
+**Found by** a tester, a model, in two runs of two. It came with [sharing `/tmp`](../fixed/commands-have-own-tmp.md), and [the first repair](../fixed/commands-files-cost-memory.md) missed it. Under `--memory 256M`, five files of 60 MB got a long command killed that had written none. Beside a small one, `rm` was killed. The message does not name `/tmp`.
 
 **Cause.** The files stay charged to the commands' cgroup, which `widenPool` renews only when no command runs. So it ends with the last of them.
 
