@@ -259,7 +259,7 @@ paths are those of its day. [The manual](../README.md#manual) describes the prod
 | Tests and measurements | [rush-on-machines](runs/rush-on-machines.md) | On local disks a node keeps every promise at ten times the fleet's rate of wakes, and first misses the 500 ms at about thirty times. On a disk of 3,000 requests a second it misses them at the fleet's own rate, and refuses beside a renewal. |
 | Tests and measurements | [scenarios-beside-53947997](runs/scenarios-beside-53947997.md) | The true `full-storm` has 3 of 126 wakes over 500 ms, against the release's 22. `sweep` and `failover` meet their targets in short forms, `small` misses 500 ms for want of processors, and `slow-disk`'s median is 0.72 of the release's where it must be 0.6. Stands: yes. |
 | Tests and measurements | [second-reading-since-3674944e](runs/second-reading-since-3674944e.md) | A model that wrote none of the changes found four that were less strict. All four are undone. |
-| Tests and measurements | [second-reading-since-9b5a014c](runs/second-reading-since-9b5a014c.md) | A model that wrote none of the changes found five that were less strict, and six bugs closed too early. Four of the five are undone. |
+| Tests and measurements | [second-reading-since-9b5a014c](runs/second-reading-since-9b5a014c.md) | A model that wrote none of the changes found seven that were less strict, of which five are undone, and six bugs closed too early, all since reopened or fixed. |
 | Tests and measurements | [second-reading](runs/second-reading.md) | Verdicts on the changes to tests, checkers and product code that followed the runs on a slow machine. |
 | Tests and measurements | [simulation-of-swaps](runs/simulation-of-swaps.md) | No seed lost a write or failed to heal. Three seeds of planned steps lost a cache, which led to two fixes. |
 | Tests and measurements | [small-failover-sweep](runs/small-failover-sweep.md) | Sweeps of 256 MB take a quarter of the extra time, a failover meets its deadlines as before, and two cores gain only in the tail. Stands: yes. |

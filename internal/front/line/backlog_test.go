@@ -59,3 +59,18 @@ func TestLongPollsWhoseClientsLeaveDoNotTurnABurstIntoAnOverload(t *testing.T) {
 		w.finish()
 	}
 }
+
+func TestABurstThatItsClientsLeftIsNotHeldAgainstAnotherRoute(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, 1, 3*time.Second)
+		for i := range time.Duration(300) {
+			w.After(i*7*ms, func() { w.sendTo(line.Route{Path: "/work"}, w.queued(20*ms), func(error) {}) })
+		}
+		for i := range time.Duration(3000) {
+			w.After(4*time.Second+i*10*ms, func() {
+				w.sendTo(line.Route{Path: "/poll"}, w.concurrent(time.Minute), func(err error) { assert.NotErrorIs(t, err, line.ErrOverloaded, "seed %d", seed) })
+			})
+		}
+		w.finish()
+	}
+}

@@ -1,6 +1,8 @@
 package proxy_test
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tidewell/internal/front/proxy"
+	"tidewell/internal/known"
 )
 
 func TestAnOverloadedAppGetsOnlyTheRequestsThatAreNotRefused(t *testing.T) {
@@ -81,4 +84,37 @@ func TestAQueueBehindThePlatformsPagesIsNoOverload(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAppGoesOnAnsweringWavesBetweenWhichNoRequestIsOpen(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, "local", func(t *testing.T, start func(http.HandlerFunc) *rig) {
+		const waves, perWave, patience = 6, 500, 3 * time.Second
+		worker := make(chan struct{}, 1)
+		r := start(func(http.ResponseWriter, *http.Request) {
+			worker <- struct{}{}
+			time.Sleep(20 * time.Millisecond)
+			<-worker
+		})
+		var served [waves]atomic.Int64
+		for wave := range waves {
+			var clients sync.WaitGroup
+			for i := range perWave {
+				time.Sleep(4 * time.Millisecond)
+				clients.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), patience)
+					defer cancel()
+					if resp, err := r.client.Do(r.request(http.MethodGet, fmt.Sprint("/items/", wave*perWave+i), nil).WithContext(ctx)); err == nil {
+						if _ = resp.Body.Close(); resp.StatusCode == http.StatusOK {
+							served[wave].Add(1)
+						}
+					}
+				})
+			}
+			clients.Wait()
+			time.Sleep(3 * time.Second)
+		}
+		known.Bug(t, "waves-lose-the-limit", func(t known.T) { require.Greater(t, served[waves-1].Load(), int64(100)) })
+		time.Sleep(time.Minute) // for the app to end
+	})
 }
